@@ -63,3 +63,5 @@ entries and fetches, one per venue, that the config names by hash. A process alr
 before it reports it, so a definition can be distributed first and activated by a second revision. A lease
 bounds staleness but does not order a change against groups: BEGIN must carry the revision under which its
 group was admitted.
+
+The lease described here was [replaced](config-lease.md).

@@ -74,11 +74,6 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.thread }} of {{ $labels.instance }} makes no progress."}
-      - alert: LeglockRevocationBlocked
-        expr: leglock_config_revocation_blocked > 0
-        for: 30s
-        labels: {severity: critical}
-        annotations: {summary: "Revocations wait for the former nodes of a moved shard. `leglock cluster apply` names them."}
       # Only a venue has a session capacity, and it needs no lease to serve.
       - alert: LeglockConfigLeaseLost
         expr: leglock_config_lease == 0 unless on (job, instance) leglock_session_capacity_per_second

@@ -15,3 +15,4 @@
   `LocalClusterTest.needsADrainingVoterIfNoNodeAnsweredAfterAnotherChange` is expected to fail.
 - **Cost:** One more request during a move.
 - **Test:** `DrainEndToEndTest.hostCopyKeepsADrainingVoterAcrossAnotherChange`.
+- **Later:** Former nodes [grant no lease](../config-lease.md) any more, so the computed record keeps them. The extra request is gone, and the expected failure passes.

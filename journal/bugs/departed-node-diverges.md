@@ -11,3 +11,4 @@
 - **Fix:** Open. The node grants itself leases on that file, so the revocation is right to wait. The command's
   error and the manual now ask for the current `cluster.yaml`, in which the node is no voter.
 - **Test:** the expected failure `ConfigMembershipTest.SoleVoterWithAnOutdatedFile`.
+- **Later:** With [leases from the shards' logs](../config-lease.md), no revocation waits for the node, and it has no lease unless it is also a shard's only initial node. The test now passes.

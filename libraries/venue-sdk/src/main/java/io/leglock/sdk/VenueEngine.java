@@ -136,7 +136,7 @@ public final class VenueEngine implements Actor {
   }
 
   /** Has the venue refuse new locks from {@code expiryNs} on. Without a call it never does. */
-  void setConfigExpiry(long expiryNs) {
+  public void setConfigExpiry(long expiryNs) {
     configExpiryNs = expiryNs;
   }
 

@@ -28,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -115,8 +116,8 @@ public final class CoordinatorLane implements Actor {
     }
   }
 
-  /** Sets the source of each shard's former nodes, of which one may lead during a move. */
-  public void setFormerNodes(IntFunction<List<Integer>> formerNodes) {
+  /** Sets the source of the nodes that shards are leaving, which may lead until they have. */
+  public void setFormerNodes(Supplier<List<Integer>> formerNodes) {
     context.formerNodes = formerNodes;
   }
 

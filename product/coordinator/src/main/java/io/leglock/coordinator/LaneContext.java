@@ -19,8 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -54,7 +54,7 @@ public final class LaneContext {
   Topology topology;
   AccessPolicy policy;
   long policyExpiryNs = Long.MAX_VALUE;
-  IntFunction<List<Integer>> formerNodes = shard -> List.of();
+  Supplier<List<Integer>> formerNodes = () -> List.of();
   long nowNs;
   long standingDelayNs;
   boolean shuttingDown;
@@ -95,10 +95,10 @@ public final class LaneContext {
     this.venueHours = new VenueHours(this, policy);
   }
 
-  /** Returns the desired and the former nodes of {@code shard}. */
+  /** Returns the desired nodes of {@code shard}, and those that any shard is leaving. */
   public List<Integer> listPossibleLeaders(int shard) {
     List<Integer> desired = topology.shards().get(shard).nodes();
-    List<Integer> former = formerNodes.apply(shard);
+    List<Integer> former = formerNodes.get();
     return former.isEmpty()
         ? desired
         : Stream.concat(desired.stream(), former.stream()).distinct().toList();

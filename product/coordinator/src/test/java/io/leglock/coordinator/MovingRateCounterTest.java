@@ -19,7 +19,7 @@ class MovingRateCounterTest {
                 new AccountLimits(
                     new AccountRange(1, 1), BigDecimal.valueOf(100), Map.of(), null, 2))
             .electLeader();
-    script.lane.formerNodes = shard -> List.of(1, 2, 3);
+    script.lane.formerNodes = () -> List.of(1, 2, 3);
 
     script.submitGroup(ScriptedShard.createGroup(1, "a"));
 

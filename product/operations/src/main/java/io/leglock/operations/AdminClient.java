@@ -30,6 +30,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and changes the state of processes over HTTP, from any host. It is thread-safe. */
@@ -194,6 +196,19 @@ public final class AdminClient {
             this::fetchRevision);
     revisions.values().removeIf(revision -> revision < 0);
     return revisions;
+  }
+
+  /** Returns, for each shard, the latest config revision that one of {@code nodes} has applied. */
+  Map<Integer, Long> fetchShardRevisions(List<ProcessConfig> nodes) {
+    return callConcurrently(nodes, name -> fetchReport(name, error -> {})).values().stream()
+        .flatMap(report -> Stream.ofNullable(report.status()))
+        .flatMap(status -> status.metrics().stream())
+        .filter(sample -> sample.name().equals("shard_config_revision"))
+        .collect(
+            Collectors.toMap(
+                sample -> Integer.valueOf(sample.labels().get("shard")),
+                NodeStatus.Sample::value,
+                Math::max));
   }
 
   private long fetchRevision(String name) {

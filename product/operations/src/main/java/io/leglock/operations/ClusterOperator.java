@@ -87,7 +87,6 @@ public final class ClusterOperator {
           return nodes;
         },
         null);
-    configClient.awaitDeparture(name);
   }
 
   /**

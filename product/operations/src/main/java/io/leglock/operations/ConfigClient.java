@@ -43,8 +43,6 @@ public final class ConfigClient {
   private static final int CONFLICT_STATUS = 422;
   private static final Set<Integer> RETRYABLE_STATUSES = Set.of(429, 503, 504);
   private static final Duration SILENT_SKIP_DURATION = Duration.ofSeconds(1);
-  private static final String START_ADVICE =
-      "start them with `leglock cluster up --only NAME`, even if they are drained. One whose data is lost needs the current cluster.yaml";
 
   private final ClusterDirectory directory;
   private final Duration timeout;
@@ -102,9 +100,8 @@ public final class ConfigClient {
     ClusterConfig current;
     ConfigRecord committed;
     silentNames.clear();
-    ConfigRecord parent;
     do {
-      parent = fetchCurrentRecord();
+      ConfigRecord parent = fetchCurrentRecord();
       current = parent.config();
       ClusterConfig proposed =
           Tokens.revokeDrainedTokens(change.apply(current)).withRevision(current.revision() + 1);
@@ -112,9 +109,7 @@ public final class ConfigClient {
       committed = tryCommit(parent, proposed);
     } while (committed == null);
     ClusterConfig next = committed.config();
-    if (!parent.moves().isFinished()) {
-      tryStoreMoves(committed.toVersion());
-    }
+
     updateFiles(committed);
 
     // An empty change is how an operator waits for an earlier one that did not complete.
@@ -126,20 +121,6 @@ public final class ConfigClient {
             || next.withRevision(current.revision()).equals(current);
     awaitDistribution(next, needsCompletion);
     return committed;
-  }
-
-  /** Only the nodes know which earlier moves are unfinished, and so which drained nodes vote. */
-  private void tryStoreMoves(ConfigVersion committedVersion) {
-    try {
-      ConfigRecord current = fetchRecord();
-      if (current.containsVersion(committedVersion)) {
-        RecordFile.writeHostCopy(directory, current);
-      }
-    } catch (ClusterException e) {
-      progress.accept(
-          "Warning: `leglock cluster up` may start a draining node only with --only: "
-              + e.getMessage());
-    }
   }
 
   /**
@@ -180,19 +161,6 @@ public final class ConfigClient {
           }
           RecordFile.writeHostCopy(directory, current);
           return null;
-        });
-  }
-
-  /** Waits until no revocation needs the drained node {@code name}, which may then be erased. */
-  void awaitDeparture(String name) {
-    waitWithProgress(
-        () -> {
-          String[][] placements =
-              queryNodes(ConfigRoutes.NODE_PLACEMENTS_PATH, name, String[][].class);
-          return placements.length == 0
-              ? null
-              : "revocations wait until a majority of %s has stored that the move is finished: %s"
-                  .formatted(String.join(", ", placements[0]), START_ADVICE);
         });
   }
 
@@ -276,7 +244,7 @@ public final class ConfigClient {
     try {
       byte[] answer =
           sendToAnyNode(parent.config(), ConfigRoutes.CHANGE_PATH, YamlFiles.formatValue(next));
-      return parent.withRemoteChange(JSON.readValue(answer, ConfigChange.class), next);
+      return parent.withChange(JSON.readValue(answer, ConfigChange.class), next);
     } catch (IOException | ClusterException e) {
       // A rejected token says nothing about an earlier attempt whose reply was lost.
       if (e instanceof HttpStatusException error && !error.isTokenError()) {
@@ -297,7 +265,6 @@ public final class ConfigClient {
     AdminClient admin = new AdminClient(directory, config);
     if (needsCompletion) {
       waitWithProgress(() -> findShardWithoutRevision(config, admin));
-      waitWithProgress(() -> findFormerPlacement(config));
     }
     long startNs = System.nanoTime();
     Map<String, Long> revisions = new HashMap<>();
@@ -342,36 +309,23 @@ public final class ConfigClient {
   }
 
   private @Nullable String findShardWithoutRevision(ClusterConfig config, AdminClient admin) {
-    Map<String, Long> revisions = fetchRevisions(admin, config.coordinators());
+    Set<String> reachableNames = fetchRevisions(admin, config.coordinators()).keySet();
+    Map<Integer, Long> revisionsByShard =
+        admin.fetchShardRevisions(reachableNames.stream().map(config::getProcess).toList());
     for (int shard = 0; shard < config.shards().size(); shard++) {
-      List<String> nodes = config.shards().get(shard).nodes();
-      List<String> missing =
-          nodes.stream()
-              .filter(name -> revisions.getOrDefault(name, 0L) < config.revision())
-              .toList();
-      if (2 * missing.size() >= nodes.size()) {
-        return "revision %d is committed, but shard %d may use earlier tokens, limits and markets until it reaches %s"
-            .formatted(config.revision(), shard, String.join(", ", missing));
+      if (revisionsByShard.getOrDefault(shard, 0L) < config.revision()) {
+        return "revision %d is committed, but shard %d may use earlier tokens, limits and markets until it has a leader and logs it: its nodes are %s"
+            .formatted(
+                config.revision(), shard, String.join(", ", config.shards().get(shard).nodes()));
       }
     }
     return null;
   }
 
-  private @Nullable String findFormerPlacement(ClusterConfig config) {
-    String[][] placements = queryNodes(ConfigRoutes.FORMER_PLACEMENTS_PATH, String[][].class);
-    return placements.length == 0
-        ? null
-        : "revision %d is committed, but the former nodes of a moved shard may use earlier tokens, limits and markets until it reaches a majority of %s: %s"
-            .formatted(config.revision(), String.join(", ", placements[0]), START_ADVICE);
-  }
-
   private <T> T queryNodes(String path, Class<T> type) {
-    return queryNodes(path, "", type);
-  }
 
-  private <T> T queryNodes(String path, String body, Class<T> type) {
     try {
-      return JSON.readValue(sendToAnyNode(directory.readConfigOrFallback(), path, body), type);
+      return JSON.readValue(sendToAnyNode(directory.readConfigOrFallback(), path, ""), type);
     } catch (IOException e) {
       throw new ClusterException(String.valueOf(e.getMessage()), e);
     }

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LocalClusterTest {
   private final ClusterSpec spec = new ClusterSpec().setNodeCount(1).setVenueCount(1).setTls(true);
@@ -63,10 +62,6 @@ class LocalClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "journal/bugs/config-change-hides-draining-voter.md: only the nodes have the placement",
-      withExceptions = AssertionError.class)
   void needsADrainingVoterIfNoNodeAnsweredAfterAnotherChange(@TempDir Path root)
       throws IOException {
     ConfigChange change = new ConfigChange(2, "hash", "admin", "", "");
@@ -74,9 +69,7 @@ class LocalClusterTest {
             isDrainedNodeNeeded(
                 root,
                 (first, drained) ->
-                    createRecord(first)
-                        .withRemoteChange(change, drained)
-                        .withRemoteChange(change, drained)))
+                    createRecord(first).withChange(change, drained).withChange(change, drained)))
         .isTrue();
   }
 

@@ -10,6 +10,7 @@ import io.leglock.gateway.http.HttpGateway;
 import io.leglock.gateway.stream.FeedHub;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.cluster.LoggedConfig;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.GroupId;
@@ -17,6 +18,8 @@ import io.leglock.runtime.Server;
 import io.leglock.runtime.ServerContext;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ShardConfig;
+import io.leglock.runtime.control.ConfigService;
+import io.leglock.runtime.control.NodeShards;
 import io.leglock.runtime.http.NodeInfo;
 import io.leglock.runtime.warmup.IdleWarmUp;
 import io.leglock.server.warmup.FollowerWarmUp;
@@ -38,10 +41,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Assembles a coordinator node: its lanes and their logs, the outcome archive and the gateways. */
-final class CoordinatorServer implements Server {
+final class CoordinatorServer implements Server, NodeShards {
   private static final long HANDOVER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
   private static final long HANDOVER_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -121,8 +125,7 @@ final class CoordinatorServer implements Server {
                         nowNs);
                 actor.setPolicyExpiry(0);
                 actor.setClock(ActorHost::getNowNs);
-                actor.setFormerNodes(
-                    shard -> context.configStore.getMoves().listFormerNodes(shard));
+                actor.setFormerNodes(() -> context.configStore.getMoves().formerNodes());
                 return actor;
               }));
     }
@@ -132,11 +135,10 @@ final class CoordinatorServer implements Server {
     CoordinatorServer server = new CoordinatorServer(context);
     ActorHost socketHost = server.lanes.get(0).host();
     ActorHost configHost = socketHost.createSibling("config");
+    ConfigService configService = context.createConfigService(socketHost, configHost);
     Map<String, NodeInfo.AdminHandler> configRoutes =
-        context
-            .createConfigService(socketHost, configHost)
-            .startNode(
-                server.node, context.openLog("config-log", configHost), server::listShardStatuses);
+        configService.startNode(server.node, context.openLog("config-log", configHost), server);
+    server.runOnLanes(lane -> lane.setConfigReadListener(configService::queueShardRead));
     LeglockClient client = context.connectClient();
     if (context.self.fixPort() != 0) {
       GatewayServer.startFix(
@@ -240,7 +242,7 @@ final class CoordinatorServer implements Server {
 
   @Override
   public void extendLease(long expiryNs) {
-    lanes.forEach(lane -> lane.runOnActor(actor -> actor.setPolicyExpiry(expiryNs)));
+    runOnLanes(lane -> lane.setPolicyExpiry(expiryNs));
     gateway.extendLease(expiryNs);
   }
 
@@ -248,7 +250,7 @@ final class CoordinatorServer implements Server {
   public void prepareShutdown() {
     stopping = true;
     gateway.beginShutdown();
-    lanes.forEach(lane -> lane.runOnActor(CoordinatorLane::beginShutdown));
+    runOnLanes(CoordinatorLane::beginShutdown);
     // The successor may need this node's vote, so stepping down is not enough.
     Set<Integer> pendingShards = new HashSet<>();
     long startNs = System.nanoTime();
@@ -282,7 +284,27 @@ final class CoordinatorServer implements Server {
     return result.completeOnTimeout(true, LOOKUP_TIMEOUT_MS, TimeUnit.MILLISECONDS);
   }
 
-  private List<ShardStatus> listShardStatuses() {
+  private void runOnLanes(Consumer<CoordinatorLane> action) {
+    lanes.forEach(lane -> lane.runOnActor(action));
+  }
+
+  @Override
+  public void proposeConfig(int shard, LoggedConfig config) {
+    lanes.get(initialTopology.getLane(shard)).runOnActor(lane -> lane.proposeConfig(shard, config));
+  }
+
+  @Override
+  public void confirmPlacement() {
+    runOnLanes(CoordinatorLane::confirmPlacement);
+  }
+
+  @Override
+  public void bootstrapEmptyShards() {
+    runOnLanes(CoordinatorLane::bootstrapEmptyShards);
+  }
+
+  @Override
+  public List<ShardStatus> listShardStatuses() {
     return lanes.stream()
         .flatMap(lane -> lane.actor().getShardStatuses().stream())
         .sorted(Comparator.comparingInt(ShardStatus::shard))

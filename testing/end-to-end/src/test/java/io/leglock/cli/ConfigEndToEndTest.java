@@ -1,5 +1,6 @@
 package io.leglock.cli;
 
+import io.leglock.runtime.control.RecordFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.operations.AdminClient;
@@ -171,7 +172,7 @@ class ConfigEndToEndTest {
           config.withPlacement(config.coordinators(), shards).withRevision(config.revision()));
       operator.runCommand("cluster apply");
       CliProcess.Result result = operator.tryCommand("token revoke moved --timeout 4");
-      assertThat(result.stderr()).contains("is committed, but the former nodes of a moved shard");
+      assertThat(result.stderr()).contains("is committed, but shard");
       assertThat(result.exitCode()).isNotZero();
     } finally {
       IntStream.of(stoppedHosts).forEach(ConfigEndToEndTest::startHost);
@@ -182,15 +183,16 @@ class ConfigEndToEndTest {
 
   @Test
   @Order(Integer.MAX_VALUE - 1)
-  void drainRevokesTheServiceTokenAndMigrationKeepsThat() throws IOException {
+  void drainRevokesTheServiceTokenAndOneSurvivingCopyOfTheConfigKeepsThat() throws IOException {
     String token = createToken("migrated");
     operator.runCommand("node drain C0");
     hosts.get(0).close();
     String serviceToken = operator.directory.readServiceToken("C0");
     assertThat(submitUntilAnswered("C1", serviceToken)).isEqualTo(401);
 
-    // Release 0.1.0 kept the config only in cluster.yaml, of which a host could have an old copy.
-    hosts.forEach(CliCluster::close);
+    // Only cluster.yaml remains, of which one host has an old copy.
+hosts.forEach(CliCluster::close);
+byte[] hostCopy = Files.readAllBytes(RecordFile.ofHost(operator.directory).path());
     try (Stream<Path> paths = Files.walk(root)) {
       paths
           .filter(path -> path.toString().matches(".*/config(-log|-stamp|\\.committed)?"))
@@ -199,7 +201,15 @@ class ConfigEndToEndTest {
     }
     hosts.get(1).directory.writeConfig(new ClusterDirectory(getBundlePath(1)).readConfig());
     IntStream.rangeClosed(1, VENUE_HOST).forEach(ConfigEndToEndTest::startHost);
-    assertThat(submitUntilAnswered("C1", serviceToken)).isEqualTo(401);
+Polling.waitUntilClear(CliCluster.TIMEOUT, () -> {
+  String body = operator.sendRequest("C1", null, "/ready", null).body().toString();
+  return body.contains("the config was rolled back: the log of shard") ? null : body;
+});
+
+hosts.get(2).close();
+Files.write(RecordFile.ofHost(hosts.get(2).directory).path(), hostCopy);
+startHost(2);
+assertThat(submitUntilAnswered("C1", serviceToken)).isEqualTo(401);
     assertThat(submitUntilAnswered("C1", token)).isEqualTo(200);
   }
 

@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,50 +33,15 @@ class DrainEndToEndTest {
   }
 
   @Test
-  void revocationWaitsForASilentDepartedNodeUntilItStartsOnAnEmptyDisk() throws IOException {
+  void revocationWaitsForNoDeadNodeOnWhichAShardWasPlaced() throws IOException {
     startNodeAndRegisterAnother("--tls");
     placeShardOnC1(/* drainsC0= */ false);
     placeShard(cluster.directory.readConfig().coordinators(), "C0");
 
-    CliProcess.Result drain = cluster.tryCommand("node drain C1 --timeout 12");
-    assertThat(drain.stderr()).contains("until it reaches a majority of C1: start them");
-    assertThat(drain.exitCode()).isEqualTo(2);
-
-    cluster.runCommand("cluster up --only C1");
     cluster.runCommand("node drain C1");
-    cluster.killProcesses("C1");
-    cluster.runCommand("cluster apply");
-  }
+    cluster.runCommand("token rotate");
 
-  /** The shard was placed on C1, which never ran and is now drained. */
-  @Nested
-  class BlockedRevocation {
-    private CliProcess.Result status;
-
-    @BeforeEach
-    void drainDeadNodeAndReadStatus() throws IOException {
-      startNodeAndRegisterAnother("--no-tls");
-      placeShardOnC1(/* drainsC0= */ false);
-      placeShard(cluster.directory.readConfig().coordinators(), "C0");
-      assertThat(cluster.tryCommand("node drain C1 --timeout 15").stderr())
-          .contains("until it reaches a majority of C1: start them");
-      assertThat(cluster.tryCommand("token rotate --timeout 10").stderr())
-          .contains("until it reaches a majority of C1: start them");
-      status = cluster.tryCommand("cluster status");
-    }
-
-    @Test
-    void statusIsNotHealthy() {
-      assertThat(status.exitCode()).as(status.stdout()).isNotZero();
-      assertThat(status.stdout()).contains("wait for the former nodes of a moved shard");
-
-      cluster.runCommand("cluster up --only C1");
-      cluster.runCommand("node drain C1");
-      cluster.killProcesses("C1");
-      assertThat(cluster.tryCommand("cluster status").stdout())
-          .contains("SHARD")
-          .doesNotContain("former nodes");
-    }
+    cluster.runCommand("cluster status --wait");
   }
 
   @Test
@@ -91,7 +55,7 @@ class DrainEndToEndTest {
     cluster.killProcesses("C0");
 
     awaitListedNodes("C1", List.of("C1"));
-    // The drain has waited until no revocation needs the former sole voter.
+    // No revocation needs the former sole voter.
     cluster.runCommand("cluster apply");
   }
 
@@ -140,14 +104,13 @@ class DrainEndToEndTest {
     placeShard(drainsC0 ? List.of(nodes.get(0).markDrained(), nodes.get(1)) : nodes, "C1");
   }
 
-  /** The command can time out after its commit, since it may wait for C1. */
   private void placeShard(List<ProcessConfig> nodes, String name) throws IOException {
     ClusterConfig config = cluster.directory.readConfig();
     ClusterConfig next =
         config.withPlacement(nodes, List.of(new ShardConfig(List.of("C0"), List.of(name))));
     Path file = root.resolve("next.yaml");
     Files.writeString(file, YamlFiles.formatValue(next.withRevision(config.revision())));
-    cluster.tryCommand("cluster apply --timeout 5 " + file);
+    cluster.runCommand("cluster apply " + file);
     assertThat(cluster.directory.readConfig().shards()).isEqualTo(next.shards());
   }
 

@@ -1,6 +1,7 @@
 package io.leglock.simulation;
 
 import io.leglock.simulation.runtime.Violation;
+import java.io.PrintStream;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -25,6 +26,9 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--trace", description = "Run only the first seed, and print every event.")
   private boolean isTracing;
 
+  @Option(names = "--config", description = "Run the config actors too, and change the config.")
+  private boolean changesConfig;
+
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new SimulateCommand()).execute(arguments));
   }
@@ -45,7 +49,11 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private RunResult runSeed(long seed) {
-    RunResult result = Simulation.runSeed(seed, isTracing ? System.out : null);
+    PrintStream traceOutput = isTracing ? System.out : null;
+    RunResult result =
+        changesConfig
+            ? Simulation.runConfigSeed(seed, traceOutput)
+            : Simulation.runSeed(seed, traceOutput);
     Violation violation = result.violation();
     if (violation != null) {
       System.out.println("seed " + seed + " violates " + violation.getMessage());

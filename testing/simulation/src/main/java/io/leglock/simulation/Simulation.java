@@ -5,6 +5,7 @@ import io.leglock.simulation.cluster.Cluster;
 import io.leglock.simulation.cluster.ClusterShape;
 import io.leglock.simulation.cluster.VenueProcess;
 import io.leglock.simulation.cluster.Workload;
+import io.leglock.simulation.fault.ConfigFaults;
 import io.leglock.simulation.fault.DataLoss;
 import io.leglock.simulation.fault.Faults;
 import io.leglock.simulation.fault.LivenessChecks;
@@ -68,6 +69,28 @@ public final class Simulation {
               throw violation;
             });
     return simulation.runPhases(simulation::checkLiveness);
+  }
+
+  /** Like {@link #runSeed}, with the config actors, config changes and longer faults. */
+  public static RunResult runConfigSeed(long seed, @Nullable PrintStream traceOutput) {
+    Simulation simulation =
+        new Simulation(
+            seed,
+            traceOutput,
+            violation -> {
+              throw violation;
+            });
+    simulation.cluster.enableConfigActors();
+    try {
+      simulation.liveness.awaitReadyCluster();
+      new ConfigFaults(
+              simulation.cluster, simulation.workload, simulation.faults, simulation.liveness)
+          .runPhase();
+      simulation.liveness.checkFullRecovery();
+      return simulation.createResult(null);
+    } catch (Violation e) {
+      return simulation.createResult(e);
+    }
   }
 
   /**

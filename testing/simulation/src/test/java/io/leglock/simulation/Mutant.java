@@ -25,6 +25,10 @@ public record Mutant(String name, boolean isRare, List<SourcePatch> patches) {
     return readFile("consensus-mutants.txt");
   }
 
+  static List<Mutant> readConfigMutants() throws IOException {
+    return readFile("config-mutants.txt");
+  }
+
   private static List<Mutant> readFile(String fileName) throws IOException {
     String text = Files.readString(Path.of("../simulation/src/test/resources", fileName));
     return Arrays.stream(text.split("\n\n")).skip(1).map(Mutant::parseParagraph).toList();

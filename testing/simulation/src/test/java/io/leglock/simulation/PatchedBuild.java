@@ -31,6 +31,11 @@ public final class PatchedBuild implements AutoCloseable {
           .map(Violation::getMessage);
     }
 
+    public static Optional<String> findConfigViolation(long seed) {
+      return Optional.ofNullable(Simulation.runConfigSeed(seed, null).violation())
+          .map(Violation::getMessage);
+    }
+
     public static Optional<String> findFailedTest(String className) {
       SummaryGeneratingListener listener = new SummaryGeneratingListener();
       LauncherFactory.create()
@@ -88,6 +93,11 @@ public final class PatchedBuild implements AutoCloseable {
   Optional<String> findFailedTest(String className) {
     return ((Optional<?>) callEntryPoint("findFailedTest", String.class, className))
         .map(testName -> className + "." + testName);
+  }
+
+  Optional<String> findConfigViolation(long seed) {
+    return ((Optional<?>) callEntryPoint("findConfigViolation", long.class, seed))
+        .map(String::valueOf);
   }
 
   @SuppressWarnings("unchecked")

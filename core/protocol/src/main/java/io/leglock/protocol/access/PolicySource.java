@@ -6,7 +6,7 @@ import io.leglock.protocol.market.Markets;
 public interface PolicySource {
   /** Why a process serves no trading request while {@link #hasLease} is false. */
   String NO_LEASE_REASON =
-      "the config is unconfirmed: too few nodes have answered, or it was rolled back; see `leglock cluster status`";
+      "the config is unconfirmed: no shard with a leader has answered, or it was rolled back; see `leglock cluster status`";
 
   /** Returns the last known policy. */
   AccessPolicy getPolicy();

@@ -7,11 +7,9 @@ import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.FixedSettings;
 import io.leglock.runtime.config.MarketChange;
 import java.time.Instant;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Set;
 
 /**
  * Checks a change against a snapshot of the leader's state. With large markets that takes longer
@@ -23,7 +21,6 @@ record ChangeValidator(
     ConfigRecord parent,
     Markets parentMarkets,
     MarketStore marketStore,
-    List<List<Integer>> formerNodeSets,
     OptionalInt unverifiedVenue,
     Optional<String> missingTableReason,
     String author,
@@ -63,9 +60,7 @@ record ChangeValidator(
     List<String> marketChanges = new MarketChange(parentMarkets, markets).describeChanges();
     String description = ConfigDiff.describeChanges(current, next, marketChanges);
     ConfigRecord successor = parent.createSuccessor(next, author, description, time);
-    Set<List<Integer>> nodeSets = new LinkedHashSet<>(formerNodeSets);
-    nodeSets.addAll(successor.moves().listFormerNodeSets());
-    byte[] entry = ConfigEntry.of(successor, List.copyOf(nodeSets)).encodeBytes();
+    byte[] entry = ConfigEntry.of(successor).encodeBytes();
     // An entry that cannot be parsed would halt every replica, at each start too.
     ConfigEntry.decodeBytes(entry).parseRecord(List.of());
     return entry;

@@ -7,20 +7,17 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * An entry or a snapshot of the config log. In format 2 each one holds the whole state.
+ * An entry or a snapshot of the config log. Since format 2 each one holds the whole state.
  *
  * @param unhashedChanges only in format 1, whose {@code text} has no history: the changes since the
  *     previous entry
  * @param text a {@link ConfigRecord}
- * @param formerNodeSets earlier placements of shards, of which a majority may not know that the
- *     shard has moved. See {@link ConfigLease}.
  */
-record ConfigEntry(
-    List<ConfigChange> unhashedChanges, String text, List<List<Integer>> formerNodeSets) {
-  private static final int FORMAT_VERSION = 2;
+record ConfigEntry(List<ConfigChange> unhashedChanges, String text) {
+  private static final int FORMAT_VERSION = 3;
 
-  static ConfigEntry of(ConfigRecord config, List<List<Integer>> formerNodeSets) {
-    return new ConfigEntry(List.of(), config.formatText(), formerNodeSets);
+  static ConfigEntry of(ConfigRecord config) {
+    return new ConfigEntry(List.of(), config.formatText());
   }
 
   /** Every replica derives the same hashes for the changes of format 1. */
@@ -44,19 +41,16 @@ record ConfigEntry(
   }
 
   byte[] encodeBytes() {
-    Encoder out = new Encoder().writeInt(FORMAT_VERSION).writeString(text);
-    out.writeInt(formerNodeSets.size());
-    formerNodeSets.forEach(out::writeIntList);
-    return out.toByteArray();
+    return new Encoder().writeInt(FORMAT_VERSION).writeString(text).toByteArray();
   }
 
+  /** Ignores the former placements with which format 2 ends. */
   static ConfigEntry decodeBytes(byte[] data) {
     Decoder in = new Decoder(data);
     int version = in.readInt();
     FieldChecks.requireRange("config log format version", version, 1, FORMAT_VERSION);
-    return version == 1
-        ? new ConfigEntry(in.readList(ConfigEntry::decodeChange), in.readString(), List.of())
-        : new ConfigEntry(List.of(), in.readString(), in.readList(Decoder::readIntList));
+    return new ConfigEntry(
+        version == 1 ? in.readList(ConfigEntry::decodeChange) : List.of(), in.readString());
   }
 
   private static ConfigChange decodeChange(Decoder in) {

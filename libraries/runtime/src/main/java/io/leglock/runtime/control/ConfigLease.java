@@ -1,91 +1,79 @@
 package io.leglock.runtime.control;
 
+import io.leglock.protocol.cluster.ConfigRead;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.OptionalInt;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Computes until when a process may use its tokens and limits.
  *
- * <p>A change is complete {@link #DURATION} after a majority of <em>every</em> shard's nodes have
- * stored it. A lease runs for {@link #DURATION} from a poll to which a majority of <em>any</em>
- * shard's nodes reported nothing newer. The two sets intersect, so no lease on an older config
- * outlives the completion of a change. A process that reaches no such majority could not trade.
+ * <p>A change is complete {@link #EXPIRY_WAIT} after <em>every</em> shard has committed its
+ * revision. A lease runs for {@link #DURATION} from the start of a linearizable read of
+ * <em>any</em> shard that returned no later revision. That read preceded the shard's commit, so no
+ * lease on an earlier config outlives the completion of a change.
  *
- * <p>A process with an older config uses that config's placement. So "every shard's nodes" includes
- * each former placement, until a majority of it has stored that the {@link Moves} are finished.
- * Until then it also grants leases, since its nodes may be the voters.
+ * <p>Only a shard's leader reads. Every other process takes over what remains of a node's lease,
+ * which therefore ends no later. See model/config.pml.
  */
 public final class ConfigLease {
   public static final Duration DURATION = Duration.ofSeconds(2);
 
-  /** Outlasts another host's lease, if the rates of the two clocks differ by at most 5%. */
-  public static final Duration EXPIRY_WAIT = DURATION.multipliedBy(105).dividedBy(100);
+  /** The rate of the fastest monotonic clock, in percent of that of the slowest. */
+  private static final int MAX_CLOCK_RATE_PERCENT = 105;
 
-  private record Reply(long polledNs, boolean isCaughtUp) {}
+  /** Outlasts another host's lease. */
+  public static final Duration EXPIRY_WAIT =
+      DURATION.multipliedBy(MAX_CLOCK_RATE_PERCENT).dividedBy(100);
 
-  private final Map<Integer, Reply> replies = new HashMap<>();
-  private long renewedNs;
-  private List<Integer> grantingNodes = List.of();
+  /** Each renewal wakes every lane and gateway thread, and a node can lead many shards. */
+  private static final long MIN_EXTENSION_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private long expiryNs;
+  private OptionalInt grantingNode = OptionalInt.empty();
 
   ConfigLease() {}
 
-  /**
-   * Records that {@code node} had no newer config at some time after {@code polledNs}.
-   *
-   * @param isCaughtUp whether the node has had a lease since it started
-   */
-  void recordReply(int node, long polledNs, boolean isCaughtUp) {
-    replies.merge(
-        node,
-        new Reply(polledNs, isCaughtUp),
-        (previous, next) -> next.polledNs() >= previous.polledNs() ? next : previous);
+  /** Returns when the lease ends that {@code reply} passes on, or 0 if it passes none on. */
+  static long computeExpiryNs(ConfigPoll.Reply reply) {
+    return reply.leaseNs() == 0
+        ? 0
+        : reply.sentNs() + reply.leaseNs() * 100 / MAX_CLOCK_RATE_PERCENT;
   }
 
-  /** Renews the lease if the replies of {@code shardNodes} permit it. */
-  void renewFromShard(List<Integer> shardNodes) {
-    List<Reply> received = shardNodes.stream().map(replies::get).filter(Objects::nonNull).toList();
-    // A node that has just started may have an old disk, so it counts only in the full set.
-    long polledNs =
-        Math.max(
-            findQuorumTimeNs(received.stream(), shardNodes.size()),
-            findQuorumTimeNs(
-                received.stream().filter(Reply::isCaughtUp), shardNodes.size() / 2 + 1));
-    if (polledNs > renewedNs) {
-      renewedNs = polledNs;
-      grantingNodes = shardNodes;
-    }
+  /** This process's history must contain the revision of {@code read}. */
+  void renewFromRead(ConfigRead read) {
+    renewLease(read.startNs() + DURATION.toNanos(), OptionalInt.empty());
+  }
+
+  /** This process's history must contain the version of {@code reply}. */
+  void renewFromNode(int node, ConfigPoll.Reply reply) {
+    renewLease(computeExpiryNs(reply), OptionalInt.of(node));
   }
 
   /** A venue authenticates nobody, so any node that has the same config renews its lease. */
-  void renewForVenue(long polledNs) {
-    renewedNs = Math.max(renewedNs, polledNs);
+  void renewForVenue(ConfigPoll.Reply reply) {
+    renewLease(reply.sentNs() + DURATION.toNanos(), OptionalInt.empty());
   }
 
-  boolean isCaughtUp() {
-    return renewedNs != 0;
+  private void renewLease(long nextExpiryNs, OptionalInt node) {
+    if (nextExpiryNs >= expiryNs + MIN_EXTENSION_NS) {
+      expiryNs = nextExpiryNs;
+      grantingNode = node;
+    }
   }
 
-  /** Returns the time of the poll that last renewed the lease, or 0. */
-  long getRenewedNs() {
-    return renewedNs;
-  }
-
+  /** Returns 0 before the first renewal. */
   long getExpiryNs() {
-    return isCaughtUp() ? renewedNs + DURATION.toNanos() : 0;
+    return expiryNs;
   }
 
-  /** Returns the nodes of the placement that last renewed the lease, or none. */
-  List<Integer> getGrantingNodes() {
-    return grantingNodes;
+  long getRemainingNs(long nowNs) {
+    return Math.max(0, expiryNs - nowNs);
   }
 
-  /** Returns the latest time since which {@code quorumSize} nodes have replied, or 0. */
-  private static long findQuorumTimeNs(Stream<Reply> candidates, int quorumSize) {
-    long[] timesNs = candidates.mapToLong(Reply::polledNs).sorted().toArray();
-    return timesNs.length < quorumSize ? 0 : timesNs[timesNs.length - quorumSize];
+  /** Returns the node that passed the lease on. Over time that becomes a shard's leader. */
+  OptionalInt findGrantingNode() {
+    return grantingNode;
   }
 }

@@ -8,7 +8,6 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.ShardStatus;
-import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.message.ConfigMessage;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.replica.ConsensusMessage;
@@ -18,70 +17,60 @@ import io.leglock.storage.log.DurableLog;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
-import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * This node's part of the Raft group that orders config changes. The leader validates a change
  * before it logs it, and adopts it once it is committed. All other processes then get it through
- * their {@link ConfigFollower}.
+ * their {@link ConfigFetcher}.
  */
 final class ConfigLog {
   /** The group runs on the nodes of this shard, and moves with it. */
   static final int HOST_SHARD = 0;
 
-  private static final long DEPARTED_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
-
-  /** Running nodes store the end of a move well within this time. */
-  private static final long BLOCKED_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
-
-  private record UpdateKey(
-      ConfigVersion version, boolean commitsFile, List<List<Integer>> nodeSets) {}
+  private record UpdateKey(ConfigVersion version, boolean commitsFile) {}
 
   private record Update(UpdateKey key, ConfigRecord next, ConfigEntry entry) {}
 
   private final int node;
   private final ConfigStore store;
-  private final ConfigFollower follower;
+  private final MoveTracker moveTracker;
+  private final VenueReports venueReports;
   private final ReplicaHost host;
   private final InstantSource clock;
   private @Nullable ConfigStateMachine machine;
-  private long nextDepartedPollNs;
-  private long lastUnblockedNs;
 
   /** Formatting a large config can cost the leadership, so the next term reuses the result. */
   private @Nullable Update lastUpdate;
 
   ConfigLog(
-      Address self,
-      ConfigStore store,
-      ConfigFollower follower,
+      ConfigContext context,
+      MoveTracker moveTracker,
+      VenueReports venueReports,
       DurableLog durableLog,
-      Network network,
-      Random random,
       InstantSource clock,
       long nowNs) {
-    node = self.index();
-    this.store = store;
-    this.follower = follower;
+    node = context.self().index();
+    store = context.store();
+    this.moveTracker = moveTracker;
+    this.venueReports = venueReports;
     this.clock = clock;
-    lastUnblockedNs = nowNs;
     Network consensusNetwork =
         (receiver, message) -> {
           // The replica of an earlier generation stays open until the process ends.
           ConsensusMessage record = (ConsensusMessage) message.toRecord();
           if (record.shard() == store.getRecord().logGeneration()) {
-            network.send(receiver, new ConfigMessage(ConfigMessage.Kind.CONSENSUS, record));
+            context
+                .network()
+                .send(receiver, new ConfigMessage(ConfigMessage.Kind.CONSENSUS, record));
           }
         };
     // The process's Raft metrics count only the shards' events.
-    host = new RaftReplicaHost(self, durableLog, consensusNetwork, random, new Metrics(), nowNs);
+    host =
+        new RaftReplicaHost(
+            context.self(), durableLog, consensusNetwork, context.random(), new Metrics(), nowNs);
   }
 
   void onConsensusMessage(Address sender, ConsensusMessage message, long nowNs) {
@@ -91,36 +80,20 @@ final class ConfigLog {
   }
 
   long poll(long nowNs) {
-    if (nowNs >= nextDepartedPollNs) {
-      // The config of a departed node may lack this one.
-      nextDepartedPollNs = nowNs + DEPARTED_POLL_INTERVAL_NS;
-      store.getMoves().departedNodes().stream()
-          .filter(this::isAwaitingNode)
-          .forEach(departed -> follower.reportVersion(departed, nowNs));
-    }
-    if (follower.isCaughtUp() || store.getVersion().isCommitted()) {
+    if (store.isCaughtUp() || store.getVersion().isCommitted()) {
       applyPlacement();
     }
-    if (machine != null && machine.isIdleLeader() && follower.isConfirmed()) {
+    if (machine != null && machine.isIdleLeader() && isConfirmed()) {
+      if (!store.getMoves().isFinished()) {
+        moveTracker.finishMovesIfPlaced(machine.replica.getStatus(), nowNs);
+      }
       updateLog(machine);
-    }
-    if (!hasFinishedPlacement()) {
-      lastUnblockedNs = nowNs;
     }
     return host.poll(nowNs);
   }
 
-  /** Returns whether this node leads, and a revocation would wait for silent former nodes. */
-  boolean isRevocationBlocked(long nowNs) {
-    return nowNs - lastUnblockedNs >= BLOCKED_DELAY_NS;
-  }
-
-  /** Returns whether this node leads, and its log has a former placement of a finished move. */
-  private boolean hasFinishedPlacement() {
-    return machine != null
-        && machine.isIdleLeader()
-        && store.getMoves().isFinished()
-        && !machine.listFormerNodeSets().isEmpty();
+  private boolean isConfirmed() {
+    return store.isCaughtUp() && !store.isAwaitingVenues();
   }
 
   @Nullable ShardStatus findStatus() {
@@ -136,8 +109,7 @@ final class ConfigLog {
   }
 
   /**
-   * Refills a log that is behind the store, commits the edited settings of this node's file, and
-   * drops the placements that know that their move is finished.
+   * Refills a log that is behind the store, and commits the edited settings of this node's file.
    */
   private void updateLog(ConfigStateMachine leader) {
     ConfigRecord logged = leader.findLastRecord();
@@ -145,46 +117,20 @@ final class ConfigLog {
     boolean isEdited =
         store.findUneditedConfig().isPresent()
             && (logged == null || !logged.config().equals(current.config()));
-    List<List<Integer>> nodeSets =
-        Stream.concat(
-                leader.listFormerNodeSets().stream()
-                    .filter(
-                        nodes ->
-                            !current.moves().isFinished()
-                                || !hasMajority(nodes, follower::hasFinishedMoves)),
-                current.moves().listFormerNodeSets().stream())
-            .distinct()
-            .toList();
-    boolean isOutdated =
-        logged == null
-            || isEdited
-            || current.isDescendantOf(logged)
-            || !nodeSets.equals(leader.listFormerNodeSets());
+    boolean isOutdated = logged == null || isEdited || current.isDescendantOf(logged);
     if (!isOutdated) {
       lastUpdate = null;
       return;
     }
     boolean commitsFile = current.history().isEmpty() ? logged == null : isEdited;
-    UpdateKey key = new UpdateKey(current.toVersion(), commitsFile, nodeSets);
+    UpdateKey key = new UpdateKey(current.toVersion(), commitsFile);
     if (lastUpdate == null || !lastUpdate.key().equals(key)) {
       ConfigRecord next = commitsFile ? createFileRevision(current) : current;
-      lastUpdate = new Update(key, next, ConfigEntry.of(next, nodeSets));
+      lastUpdate = new Update(key, next, ConfigEntry.of(next));
     }
     if (store.findMissingEvidence(lastUpdate.next()).isEmpty()) {
       var unused = leader.appendEntry(lastUpdate.entry().encodeBytes());
     }
-  }
-
-  /** A silent node never counts, even if it has departed: it may be partitioned and running. */
-  private static boolean hasMajority(List<Integer> nodes, IntPredicate isCounted) {
-    return 2 * nodes.stream().filter(isCounted::test).count() > nodes.size();
-  }
-
-  /** Returns whether this node leads, and has logged a former placement with {@code member}. */
-  boolean isAwaitingNode(int member) {
-    return machine != null
-        && machine.isIdleLeader()
-        && machine.listFormerNodeSets().stream().anyMatch(nodes -> nodes.contains(member));
   }
 
   private ConfigRecord createFileRevision(ConfigRecord current) {
@@ -200,12 +146,12 @@ final class ConfigLog {
 
   /** Throws {@link RequestFailedException} if this node does not lead, or the token is wrong. */
   ChangeValidator createValidator(String token) {
+    requireLeader();
     return new ChangeValidator(
         store.getRecord(),
         store.getMarkets(),
         store.getMarketStore(),
-        requireLeader().listFormerNodeSets(),
-        follower.findUnverifiedVenue(),
+        venueReports.listUnverifiedVenues().findFirst(),
         store.findMissingTableReason(),
         authorizeToken(token).name(),
         clock.instant());
@@ -227,37 +173,12 @@ final class ConfigLog {
     return leader.confirmLeadership().thenApply(unused -> store.getRecord().history());
   }
 
-  /** Returns the node names of each former placement that can grant a lease on an older config. */
-  CompletableFuture<List<List<String>>> listFormerPlacements() {
-    return listLoggedPlacements(nodes -> !hasMajority(nodes, follower::hasCurrentConfig));
-  }
-
-  /** Returns the former placements with {@code member} for which a later revision would wait. */
-  CompletableFuture<List<List<String>>> listFormerPlacementsOf(int member) {
-    return listLoggedPlacements(nodes -> nodes.contains(member));
-  }
-
-  private CompletableFuture<List<List<String>>> listLoggedPlacements(
-      Predicate<List<Integer>> isIncluded) {
-    ConfigStateMachine leader = requireLeader();
-    return leader
-        .confirmLeadership()
-        .thenApply(
-            unused ->
-                leader.listFormerNodeSets().stream()
-                    .filter(isIncluded)
-                    .map(nodes -> nodes.stream().map(NameFormat.COORDINATOR::format).toList())
-                    .toList());
-  }
-
   private ConfigStateMachine requireLeader() {
     Optional<String> rollbackReason = store.findRollbackReason();
     ConfigStateMachine leader = machine;
     if (rollbackReason.isEmpty() && leader != null && leader.isIdleLeader()) {
       ConfigRecord logged = leader.findLastRecord();
-      if (follower.isConfirmed()
-          && logged != null
-          && logged.toVersion().equals(store.getVersion())) {
+      if (isConfirmed() && logged != null && logged.toVersion().equals(store.getVersion())) {
         return leader;
       }
     }
@@ -293,8 +214,7 @@ final class ConfigLog {
       // The log has no archive to copy, and could otherwise depend on a node that never votes in
       // the shard.
       ShardStatus status = machine.replica.getStatus();
-      boolean awaitsShard =
-          status.leaderNode() == node && !follower.moveProgress.getPlacedGroups().get(HOST_SHARD);
+      boolean awaitsShard = status.leaderNode() == node && !moveTracker.isPlaced(HOST_SHARD);
       machine.replica.setDesiredNodes(awaitsShard ? status.votingNodes() : nodes);
       return;
     }

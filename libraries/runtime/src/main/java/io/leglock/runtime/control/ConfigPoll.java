@@ -7,26 +7,22 @@ import io.leglock.protocol.group.NameFormat;
 import java.util.BitSet;
 
 /**
- * Asks a coordinator node for the version of its config.
+ * Asks a coordinator node for the version of its config, and for its lease.
  *
  * @param nonce identifies this start of the sender, on whose clock {@code sentNs} is
  * @param token a gateway's service token, or empty from a node or a venue
  * @param evidence a version that the sender knows of and lacks, or else its own
- * @param placedGroups see {@link MoveProgress}
  */
 record ConfigPoll(
-    long nonce,
-    long sentNs,
-    boolean requestsText,
-    String token,
-    ConfigEvidence evidence,
-    BitSet placedGroups)
+    long nonce, long sentNs, boolean requestsText, String token, ConfigEvidence evidence)
     implements Encodable {
   /**
    * The answer, which repeats {@code nonce} and {@code sentNs}.
    *
    * @param editChecksum see {@link EditFollower}
+   * @param leaseNs what remains of the node's {@link ConfigLease} on {@code version}
    * @param verifiedVenues see {@link VenueReports}
+   * @param placedShards see {@link MoveTracker}
    * @param isReceiverDeparted whether the receiver is a departed node, which gets no text
    * @param text a {@link ConfigRecord}, or empty if none was requested
    */
@@ -36,9 +32,10 @@ record ConfigPoll(
       ConfigVersion version,
       int editChecksum,
       ConfigEvidence evidence,
-      boolean isCaughtUp,
+      long leaseNs,
       BitSet verifiedVenues,
-      BitSet placedGroups,
+      BitSet placedShards,
+      boolean areMovesFinished,
       boolean isReceiverDeparted,
       String text)
       implements Encodable {
@@ -49,9 +46,10 @@ record ConfigPoll(
           .write(version)
           .writeInt(editChecksum)
           .write(evidence)
-          .writeBoolean(isCaughtUp)
+          .writeLong(leaseNs)
           .writeBytes(verifiedVenues.toByteArray())
-          .writeBytes(placedGroups.toByteArray())
+          .writeBytes(placedShards.toByteArray())
+          .writeBoolean(areMovesFinished)
           .writeBoolean(isReceiverDeparted)
           .writeString(text);
     }
@@ -63,9 +61,10 @@ record ConfigPoll(
           ConfigVersion.decode(in),
           in.readInt(),
           ConfigEvidence.decode(in),
+          in.readLong(),
+          BitSet.valueOf(in.readBytes()),
+          BitSet.valueOf(in.readBytes()),
           in.readBoolean(),
-          BitSet.valueOf(in.readBytes()),
-          BitSet.valueOf(in.readBytes()),
           in.readBoolean(),
           in.readString());
     }
@@ -82,8 +81,7 @@ record ConfigPoll(
         .writeLong(sentNs)
         .writeBoolean(requestsText)
         .writeString(token)
-        .write(evidence)
-        .writeBytes(placedGroups.toByteArray());
+        .write(evidence);
   }
 
   static ConfigPoll decode(Decoder in) {
@@ -92,7 +90,6 @@ record ConfigPoll(
         in.readLong(),
         in.readBoolean(),
         in.readString(),
-        ConfigEvidence.decode(in),
-        BitSet.valueOf(in.readBytes()));
+        ConfigEvidence.decode(in));
   }
 }

@@ -154,15 +154,6 @@ public record ConfigRecord(
     return retained;
   }
 
-  /**
-   * Like {@link #withChange}, for a process that did not log the change. The log's leader may have
-   * finished this record's moves, and a finished placement must not grant a lease again.
-   */
-  public ConfigRecord withRemoteChange(ConfigChange change, ClusterConfig next) {
-    return withMoves(new Moves(moves.isFinished(), List.of(), moves.departedNodes()))
-        .withChange(change, next);
-  }
-
   ConfigRecord withMoves(Moves newMoves) {
     return new ConfigRecord(logGeneration, initialLogNodes, config, history, newMoves);
   }
@@ -320,7 +311,10 @@ public record ConfigRecord(
             source,
             text,
             Document.class,
-            tree -> ClusterVersions.validateTree(source, tree.path("config")));
+            tree -> {
+              ClusterVersions.validateTree(source, tree.path("config"));
+              Moves.migrateTree(tree.path("moves"));
+            });
     return new ConfigRecord(
         document.logGeneration(),
         document.initialLogNodes(),

@@ -39,17 +39,14 @@ public final class ConfigRoutes {
   /** Returns the Base64 form of the market table whose hash is the body, or an empty string. */
   public static final String MARKET_TABLE_PULL_PATH = "/v1/config/market-tables/pull";
 
-  /** Returns the former placements that can grant a lease. Only the log's leader answers. */
-  public static final String FORMER_PLACEMENTS_PATH = "/v1/config/former-placements";
-
-  /** Returns the logged former placements of the node whose name is the body. */
-  public static final String NODE_PLACEMENTS_PATH = "/v1/config/node-placements";
-
-  /** Returns the node's {@link ConfigReport}. It needs only a quorum. */
+  /** Returns the node's {@link ConfigReport}. It needs no lease. */
   public static final String REPORT_PATH = "/v1/config/report";
 
-  /** Adopts the {@link ConfigRecord} in the body, or returns false. It needs only a quorum. */
+  /** Adopts the {@link ConfigRecord} in the body, or returns false. It needs no lease. */
   public static final String REINSTATE_PATH = "/v1/config/reinstate";
+
+  /** Calls {@link NodeShards#bootstrapEmptyShards}. It needs no lease. */
+  public static final String BOOTSTRAP_PATH = "/v1/config/bootstrap-shards";
 
   /** The problem code of a {@link NotConfigLeaderException}. */
   public static final String NOT_LEADER_CODE = "NOT_CONFIG_LEADER";
@@ -58,11 +55,13 @@ public final class ConfigRoutes {
 
   private final ConfigStore store;
   private final ConfigLog log;
+  private final NodeShards shards;
   private final Executor logExecutor;
 
-  ConfigRoutes(ConfigStore store, ConfigLog log, Executor logExecutor) {
+  ConfigRoutes(ConfigStore store, ConfigLog log, NodeShards shards, Executor logExecutor) {
     this.store = store;
     this.log = log;
+    this.shards = shards;
     this.logExecutor = logExecutor;
   }
 
@@ -74,10 +73,8 @@ public final class ConfigRoutes {
         (token, body) -> storeMarketTable(body),
         MARKET_TABLE_PULL_PATH,
         (token, body) -> pullMarketTable(new String(body, StandardCharsets.UTF_8)),
-        FORMER_PLACEMENTS_PATH,
-        (token, body) -> callLog(log::listFormerPlacements),
-        NODE_PLACEMENTS_PATH,
-        (token, body) -> listNodePlacements(new String(body, StandardCharsets.UTF_8)),
+        BOOTSTRAP_PATH,
+        (token, body) -> bootstrapShards(),
         REPORT_PATH,
         (token, body) -> reportConfig(),
         REINSTATE_PATH,
@@ -115,9 +112,9 @@ public final class ConfigRoutes {
     return encodeJson(table == null ? "" : Base64.getEncoder().encodeToString(table.getBytes()));
   }
 
-  private byte[] listNodePlacements(String name) {
-    int node = store.getConfig().getProcess(name).requireRole("coordinator").getIndex();
-    return callLog(() -> log.listFormerPlacementsOf(node));
+  private byte[] bootstrapShards() {
+    shards.bootstrapEmptyShards();
+    return encodeJson(true);
   }
 
   private byte[] reportConfig() {

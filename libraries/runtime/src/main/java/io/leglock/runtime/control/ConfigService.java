@@ -1,7 +1,7 @@
 package io.leglock.runtime.control;
 
 import io.leglock.protocol.actor.Address;
-import io.leglock.protocol.cluster.ShardStatus;
+import io.leglock.protocol.cluster.ConfigRead;
 import io.leglock.protocol.message.ConfigMessage;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.metrics.Metrics;
@@ -9,12 +9,12 @@ import io.leglock.runtime.http.NodeInfo;
 import io.leglock.storage.log.DurableLog;
 import io.leglock.transport.ActorHost;
 import java.time.InstantSource;
-import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a process's {@link ConfigActor} on a thread of its own, so that parsing and storing a config
@@ -23,6 +23,7 @@ import java.util.function.Supplier;
 public final class ConfigService {
   private static final int MAX_QUEUED_BYTES = 64 << 20;
   private static final int MESSAGE_OVERHEAD_BYTES = 4 << 10;
+  private static final int READ_BYTES = 256;
 
   private final ActorHost socketHost;
   private final ActorHost actorHost;
@@ -30,6 +31,7 @@ public final class ConfigService {
   private final Random random;
   private final Metrics metrics;
   private final Semaphore queueBytes = new Semaphore(MAX_QUEUED_BYTES);
+  private volatile @Nullable ConfigActor startedActor;
 
   /**
    * Creates a service that does nothing until it is started.
@@ -52,32 +54,42 @@ public final class ConfigService {
 
   /** Starts following the config as a venue, or as a gateway with a service {@code token}. */
   public void startFollower(Address self, String token) {
-    ConfigFollower follower =
-        new ConfigFollower(self, token, store, this::sendMessage, random, ActorHost.getNowNs());
-    startActor(nowNs -> new ConfigActor(store, follower, metrics));
+    startActor(nowNs -> new ConfigActor(self, token, store, this::sendMessage, random, metrics));
   }
 
   /** Starts the follower and the log of coordinator {@code node}, and returns its HTTP routes. */
-  public Map<String, NodeInfo.AdminHandler> startNode(
-      int node, DurableLog log, Supplier<List<ShardStatus>> shardStatuses) {
+  public Map<String, NodeInfo.AdminHandler> startNode(int node, DurableLog log, NodeShards shards) {
     ConfigActor actor =
         startActor(
             nowNs ->
                 ConfigActor.createForNode(
                     Address.ofCoordinator(node, 0),
                     store,
-                    shardStatuses,
+                    shards,
                     log,
                     this::sendMessage,
                     random,
                     metrics,
                     InstantSource.system(),
                     nowNs));
-    return new ConfigRoutes(store, actor.getLog(), actorHost).listHandlers();
+    return new ConfigRoutes(store, actor.getLog(), shards, actorHost).listHandlers();
+  }
+
+  /** Passes a lane's {@code read} to the started actor. Any thread may call this. */
+  public void queueShardRead(ConfigRead read) {
+    ConfigActor actor = Objects.requireNonNull(startedActor, "the service has not started");
+    if (queueBytes.tryAcquire(READ_BYTES)) {
+      actorHost.execute(
+          () -> {
+            queueBytes.release(READ_BYTES);
+            actor.onShardRead(read, ActorHost.getNowNs());
+          });
+    }
   }
 
   private ConfigActor startActor(LongFunction<ConfigActor> factory) {
     ConfigActor actor = actorHost.start(factory);
+    startedActor = actor;
     socketHost.setConfigReceiver((sender, message) -> queueMessage(actor, sender, message));
     return actor;
   }

@@ -18,7 +18,7 @@ final class ConfigStateMachine implements ReplicatedStateMachine {
   private final ConfigStore store;
   private final List<CompletableFuture<Boolean>> pendingReads = new ArrayList<>();
   private @Nullable ConfigRecord lastRecord;
-  private List<List<Integer>> formerNodeSets = List.of();
+
   private boolean isLeader;
   private @Nullable CompletableFuture<ConfigChange> pendingChange;
 
@@ -35,10 +35,6 @@ final class ConfigStateMachine implements ReplicatedStateMachine {
 
   @Nullable ConfigRecord findLastRecord() {
     return lastRecord;
-  }
-
-  List<List<Integer>> listFormerNodeSets() {
-    return formerNodeSets;
   }
 
   /** Completes once a quorum has confirmed that no later leader had committed an entry. */
@@ -70,7 +66,7 @@ final class ConfigStateMachine implements ReplicatedStateMachine {
     }
     ConfigRecord applied = entry.parseRecord(lastRecord == null ? List.of() : lastRecord.history());
     lastRecord = applied;
-    formerNodeSets = entry.formerNodeSets();
+
     publishIfLeader();
     if (pendingChange != null) {
       pendingChange.complete(applied.history().get(applied.history().size() - 1));
@@ -81,7 +77,7 @@ final class ConfigStateMachine implements ReplicatedStateMachine {
   @Override
   public Snapshot takeSnapshot() {
     String text = lastRecord == null ? "" : lastRecord.formatText();
-    return new Snapshot(new ConfigEntry(List.of(), text, formerNodeSets).encodeBytes(), () -> true);
+    return new Snapshot(new ConfigEntry(List.of(), text).encodeBytes(), () -> true);
   }
 
   @Override

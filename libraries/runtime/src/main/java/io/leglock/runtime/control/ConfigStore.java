@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.helpers.NOPLogger;
 
 /**
  * The newest config that a process knows, and the lease under which it may use that config's tokens
@@ -29,8 +30,6 @@ import org.slf4j.LoggerFactory;
 public final class ConfigStore implements PolicySource {
   /** Starts the reason of a process that knows of a revision outside its history. */
   public static final String ROLLBACK_REASON = "the config was rolled back: ";
-
-  private static final Logger LOG = LoggerFactory.getLogger(ConfigStore.class);
 
   /** Receives each config before any lease that depends on it. */
   public interface Listener {
@@ -49,12 +48,13 @@ public final class ConfigStore implements PolicySource {
   private volatile Topology topology;
   private volatile int editChecksum;
   private volatile long leaseExpiryNs;
-  private volatile long quorumExpiryNs;
-  private volatile long contactExpiryNs;
+  private volatile long recoveryExpiryNs;
   private volatile Set<Integer> awaitedNodes = Set.of();
   private volatile boolean isReportedDeparted;
+  private boolean isAwaitingVenues;
   private @Nullable ClusterConfig uneditedConfig;
   private volatile Consumer<ClusterConfig> adoptionCheck = config -> {};
+  private Logger logger = LoggerFactory.getLogger(ConfigStore.class);
   private Listener listener = config -> {};
 
   ConfigStore(ConfigRecord initial, Consumer<ConfigRecord> recordWriter, MarketStore marketStore) {
@@ -66,6 +66,17 @@ public final class ConfigStore implements PolicySource {
     policy = initial.config().toAccessPolicy(marketStore.createMarkets(catalog));
     topology = initial.config().toTopology();
     editChecksum = initial.config().computeEditChecksum();
+  }
+
+  /**
+   * Creates a store without files or output, which passes each committed record to {@code
+   * recordWriter}.
+   */
+  public static ConfigStore createInMemory(
+      ConfigRecord initial, Consumer<ConfigRecord> recordWriter) {
+    ConfigStore store = new ConfigStore(initial, recordWriter, MarketStore.createInMemory());
+    store.logger = NOPLogger.NOP_LOGGER;
+    return store;
   }
 
   /** Opens the store of node or venue {@code name}, which keeps each committed config on disk. */
@@ -170,7 +181,10 @@ public final class ConfigStore implements PolicySource {
     awaitedNodes = nodes;
   }
 
-  /** Records whether the last node with a newer revision said that this one has departed. */
+  /**
+   * Records whether the last node with this revision or a later one said that this one has
+   * departed.
+   */
   void setReportedDeparted(boolean isDeparted) {
     isReportedDeparted = isDeparted;
   }
@@ -202,7 +216,7 @@ public final class ConfigStore implements PolicySource {
         .filter(config -> config.revision() == getConfig().revision());
   }
 
-  ConfigVersion getVersion() {
+  public ConfigVersion getVersion() {
     return current.toVersion();
   }
 
@@ -230,7 +244,7 @@ public final class ConfigStore implements PolicySource {
     if (adopted.isCommitted()) {
       recordWriter.accept(adopted);
       adoptionCheck.accept(adopted.config());
-      LOG.info("applying config {}", adopted.toVersion().formatText());
+      logger.info("applying config {}", adopted.toVersion().formatText());
     }
 
     setRecord(adopted);
@@ -244,7 +258,7 @@ public final class ConfigStore implements PolicySource {
 
   /** Uses the start-up settings with which a node runs the current revision. */
   synchronized void adoptEdit(ClusterConfig edited) {
-    LOG.info("applying a node's edit of {}", getVersion().formatText());
+    logger.info("applying a node's edit of {}", getVersion().formatText());
     setRecord(current.withConfig(edited));
     publishPolicy();
   }
@@ -298,26 +312,45 @@ public final class ConfigStore implements PolicySource {
     return new ConfigReport(current.formatText(), otherTexts, listEvidence());
   }
 
-  /** {@code expiryNs} is when the lease would end if nothing withheld it. */
-  void setQuorumExpiry(long expiryNs) {
-    quorumExpiryNs = expiryNs;
+  long getLeaseExpiryNs() {
+    return leaseExpiryNs;
   }
 
-  boolean isLeaseWithheld() {
-    return leaseExpiryNs < quorumExpiryNs;
+  /** See {@link VenueReports}. */
+  void setAwaitingVenues(boolean isAwaiting) {
+    isAwaitingVenues = isAwaiting;
   }
 
-  /** Like {@link #setQuorumExpiry}, but nodes with a diverged history count toward the quorum. */
-  void setContactExpiry(long expiryNs) {
-    contactExpiryNs = expiryNs;
+  boolean isAwaitingVenues() {
+    return isAwaitingVenues;
   }
 
   /**
-   * Throws unless {@code token} is an admin token, and a quorum has recently reported no successor
-   * of this config. A recovery needs this check, because a rollback withholds the lease.
+   * Returns whether the config is committed, no process has reported one that its history lacks,
+   * and no report is awaited.
+   */
+  boolean isUncontested() {
+    return current.isCommitted() && evidenceBySource.isEmpty() && !isAwaitingVenues;
+  }
+
+  /** See {@link RecoveryAccess}. */
+  void setRecoveryExpiry(long expiryNs) {
+    recoveryExpiryNs = expiryNs;
+  }
+
+  /**
+   * Returns whether a shard or the log's nodes have reported no successor since this node started.
+   */
+  boolean isCaughtUp() {
+    return recoveryExpiryNs != 0;
+  }
+
+  /**
+   * Throws unless {@code token} is an admin token, and this node has {@link RecoveryAccess}. A
+   * recovery needs this check, because a rollback withholds the lease.
    */
   public void requireCurrentAdmin(String token, long nowNs) {
-    if (nowNs >= contactExpiryNs) {
+    if (nowNs >= recoveryExpiryNs) {
       throw new ProblemException(ErrorCode.NO_QUORUM, findWaitReason().orElse(NO_LEASE_REASON));
     }
     if (!policy.isAdmin(token)) {
@@ -352,10 +385,7 @@ public final class ConfigStore implements PolicySource {
   }
 
   synchronized void extendLease(long expiryNs) {
-    if (expiryNs > leaseExpiryNs
-        && current.isCommitted()
-        && missingHashes.isEmpty()
-        && evidenceBySource.isEmpty()) {
+    if (expiryNs > leaseExpiryNs && isUncontested() && missingHashes.isEmpty()) {
       listener.extendLease(expiryNs);
       leaseExpiryNs = expiryNs;
     }

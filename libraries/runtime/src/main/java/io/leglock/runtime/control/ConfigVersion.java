@@ -1,5 +1,6 @@
 package io.leglock.runtime.control;
 
+import io.leglock.protocol.cluster.LoggedConfig;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
@@ -13,6 +14,11 @@ import io.leglock.protocol.codec.Encoder;
  *     or was stored in format 1.
  */
 public record ConfigVersion(boolean isCommitted, long revision, String hash) implements Encodable {
+  /** A shard that has logged no revision has a version that every config contains. */
+  static ConfigVersion of(LoggedConfig logged) {
+    return new ConfigVersion(!logged.hash().isEmpty(), logged.revision(), logged.hash());
+  }
+
   public String formatText() {
     return "revision %d%s".formatted(revision, hash.isEmpty() ? "" : " (%.8s)".formatted(hash));
   }

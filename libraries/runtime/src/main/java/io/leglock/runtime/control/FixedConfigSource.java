@@ -30,10 +30,11 @@ public final class FixedConfigSource {
                     evidence.version(),
                     config.accountCount(),
                     evidence,
-                    true,
+                    ConfigLease.DURATION.toNanos(),
                     new BitSet(),
                     new BitSet(),
-                    false,
+                    /* areMovesFinished= */ true,
+                    /* isReceiverDeparted= */ false,
                     text);
             host.send(sender, new ConfigMessage(ConfigMessage.Kind.POLL_REPLY, reply));
           }

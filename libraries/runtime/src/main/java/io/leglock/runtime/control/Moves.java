@@ -1,25 +1,36 @@
 package io.leglock.runtime.control;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ProcessConfig;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
  * How the voters may differ from a revision's desired placement. Within one revision it changes
- * only once, to {@link #createFinished}; see {@link MoveProgress}.
+ * only once, to {@link #createFinished}; see {@link MoveTracker}.
  *
  * @param isFinished whether every shard and the config log have reached the placement
- * @param formerPlacements the placements since the moves were last finished, which may still vote
+ * @param formerNodes the nodes that have lost a replica since the moves were last finished, and may
+ *     still vote
  * @param departedNodes the drained nodes that have left every shard, and are no longer members
  */
-public record Moves(
-    boolean isFinished, List<FormerPlacement> formerPlacements, List<Integer> departedNodes) {
-  /** The sorted {@code nodes} on which {@code shard} was placed. */
-  public record FormerPlacement(int shard, List<Integer> nodes) {}
+public record Moves(boolean isFinished, List<Integer> formerNodes, List<Integer> departedNodes) {
+  /** Converts the {@code moves} of a stored config of format 3, which listed whole placements. */
+  static void migrateTree(JsonNode moves) {
+    if (moves instanceof ObjectNode fields && fields.has("formerPlacements")) {
+      Set<Integer> nodes = new TreeSet<>();
+      for (JsonNode placement : fields.remove("formerPlacements")) {
+        placement.path("nodes").forEach(node -> nodes.add(node.intValue()));
+      }
+      nodes.forEach(fields.putArray("formerNodes")::add);
+    }
+  }
 
   /** Returns the moves of a file or of an earlier format, whose drained nodes may still vote. */
   static Moves createInitial(ClusterConfig config) {
@@ -32,43 +43,28 @@ public record Moves(
 
   /** Returns the moves of {@code next}, if these are the moves of its parent {@code current}. */
   Moves createSuccessor(ClusterConfig current, ClusterConfig next) {
-    Set<FormerPlacement> placements = new LinkedHashSet<>(formerPlacements);
+    Set<Integer> nextFormerNodes = new TreeSet<>(formerNodes);
+    boolean hasMove = false;
     List<ShardPlacement> currentShards = current.toTopology().shards();
     List<ShardPlacement> nextShards = next.toTopology().shards();
     for (int shard = 0; shard < Math.min(currentShards.size(), nextShards.size()); shard++) {
-      List<Integer> nodes = currentShards.get(shard).nodes();
-      if (!Set.copyOf(nodes).equals(Set.copyOf(nextShards.get(shard).nodes()))) {
-        placements.add(new FormerPlacement(shard, nodes.stream().sorted().toList()));
-      }
+      Set<Integer> nodes = new HashSet<>(currentShards.get(shard).nodes());
+      Set<Integer> nextNodes = Set.copyOf(nextShards.get(shard).nodes());
+      hasMove |= !nodes.equals(nextNodes);
+      nodes.removeAll(nextNodes);
+      nextFormerNodes.addAll(nodes);
     }
     List<Integer> unusedNodes = listUnusedNodes(next);
     return new Moves(
-        isFinished && placements.isEmpty() && departedNodes.containsAll(unusedNodes),
-        List.copyOf(placements),
+        isFinished && !hasMove && departedNodes.containsAll(unusedNodes),
+        List.copyOf(nextFormerNodes),
         unusedNodes.stream().filter(departedNodes::contains).toList());
-  }
-
-  List<List<Integer>> listFormerNodeSets() {
-    return formerPlacements.stream().map(FormerPlacement::nodes).distinct().toList();
-  }
-
-  /** Returns the nodes of the former placements of {@code shard}. */
-  public List<Integer> listFormerNodes(int shard) {
-    return formerPlacements.isEmpty()
-        ? List.of()
-        : formerPlacements.stream()
-            .filter(placement -> placement.shard() == shard)
-            .flatMap(placement -> placement.nodes().stream())
-            .distinct()
-            .toList();
   }
 
   /** Returns whether {@code process} is not drained, or is a node that may still vote. */
   public boolean isNeeded(ProcessConfig process) {
     return !process.drained()
-        || (process.isCoordinator()
-            && formerPlacements.stream()
-                .anyMatch(placement -> placement.nodes().contains(process.getIndex())));
+        || (process.isCoordinator() && formerNodes.contains(process.getIndex()));
   }
 
   /** Returns whether {@code process} is no longer a member. A gateway has nothing to hand over. */

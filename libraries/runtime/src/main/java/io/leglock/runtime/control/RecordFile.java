@@ -9,13 +9,12 @@ import io.leglock.runtime.config.ProcessConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** A file that holds one committed {@link ConfigRecord}. */
 public record RecordFile(Path path) {
@@ -30,20 +29,16 @@ public record RecordFile(Path path) {
   }
 
   /**
-   * Returns a file in each archive, log and ledger of {@code dataDirectory}. It is copied and
-   * restored with that data, and so names a config under which the data has its meaning.
+   * Returns a file in the archive or the ledger of {@code dataDirectory}. It is copied and restored
+   * with that data, and so names a config under which the data has its meaning. A shard's log names
+   * its own.
    */
   public static List<RecordFile> listStamps(Path dataDirectory) {
-    List<RecordFile> stamps = new ArrayList<>();
-    try (DirectoryStream<Path> paths =
-        Files.newDirectoryStream(dataDirectory, "{archive,ledger,log-[0-9],log-[0-9][0-9]}")) {
-      paths.forEach(path -> stamps.add(new RecordFile(path.resolve("config-stamp"))));
-    } catch (NoSuchFileException e) {
-      return List.of();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return stamps;
+    return Stream.of("archive", "ledger")
+        .map(dataDirectory::resolve)
+        .filter(Files::isDirectory)
+        .map(directory -> new RecordFile(directory.resolve("config-stamp")))
+        .toList();
   }
 
   /** Returns what this host knows of the drained nodes of {@code config}. It can be outdated. */
@@ -108,15 +103,9 @@ public record RecordFile(Path path) {
         || next.isDescendantOf(stored)
         || (next.toVersion().equals(stored.toVersion())
             && (next.hasPolicy() == stored.hasPolicy()
-                ? hasBetterMoves(next.moves(), stored.moves())
+                ? next.moves().isFinished() && !stored.moves().isFinished()
                 : next.hasPolicy()))) {
       AtomicFiles.writeSecret(path, next.formatText());
     }
-  }
-
-  /** A result of {@link ConfigRecord#withRemoteChange} can lack former placements. */
-  private static boolean hasBetterMoves(Moves next, Moves stored) {
-    return !stored.isFinished()
-        && (next.isFinished() || next.formerPlacements().size() > stored.formerPlacements().size());
   }
 }

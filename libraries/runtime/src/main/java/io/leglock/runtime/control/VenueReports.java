@@ -1,8 +1,11 @@
 package io.leglock.runtime.control;
 
+import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.Catalog;
+import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.market.TradingStatus;
 import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
@@ -11,15 +14,27 @@ import java.util.stream.IntStream;
  * share this set, and it is lost only when they all restart.
  */
 final class VenueReports {
+  private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final ConfigContext context;
+  private final ConfigStore store;
   private final BitSet verifiedVenues = new BitSet();
   private final long deadlineNs;
+  private long nextPollNs;
 
-  VenueReports(long startNs) {
+  VenueReports(ConfigContext context, long startNs) {
+    this.context = context;
+    store = context.store();
     deadlineNs = startNs + ConfigLease.EXPIRY_WAIT.toNanos();
+    store.setAwaitingVenues(true);
   }
 
-  void addVenue(int venue) {
-    verifiedVenues.set(venue);
+  void addReport(int venue, ConfigVersion version) {
+    if (store.getRecord().containsVersion(version)) {
+      verifiedVenues.set(venue);
+    } else {
+      store.addEvidence(new ConfigEvidence(NameFormat.VENUE.format(venue), version));
+    }
   }
 
   void addVenues(BitSet venues) {
@@ -30,14 +45,28 @@ final class VenueReports {
     return verifiedVenues;
   }
 
-  IntStream listUnverifiedVenues(Catalog catalog) {
+  IntStream listUnverifiedVenues() {
+    Catalog catalog = store.getTopology().catalog();
     return IntStream.range(0, catalog.venueCount())
         .filter(venue -> !verifiedVenues.get(venue))
         .filter(venue -> catalog.manifest().getVenue(venue).status() != TradingStatus.RETIRED);
   }
 
-  /** Returns whether an unverified venue may still take locks under a lease of earlier nodes. */
-  boolean isWaiting(Catalog catalog, long nowNs) {
-    return nowNs < deadlineNs && listUnverifiedVenues(catalog).findAny().isPresent();
+  /**
+   * Withholds the node's lease while an unverified venue may still take locks under a lease of
+   * earlier nodes. A venue's own next poll may be late, or go to a node that this one cannot reach.
+   */
+  void pollUnverifiedVenues(long nowNs) {
+    if (!store.isAwaitingVenues()) {
+      return;
+    }
+    if (nowNs >= deadlineNs || listUnverifiedVenues().findAny().isEmpty()) {
+      store.setAwaitingVenues(false);
+    } else if (nowNs >= nextPollNs) {
+      nextPollNs = nowNs + POLL_INTERVAL_NS;
+      listUnverifiedVenues()
+          .forEach(
+              venue -> context.sendPoll(Address.ofVenue(venue), /* requestsText= */ false, nowNs));
+    }
   }
 }

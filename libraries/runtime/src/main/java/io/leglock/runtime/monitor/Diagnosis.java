@@ -104,12 +104,6 @@ public record Diagnosis(
                     node.listUnreachableVenues().stream()
                         .map(venue -> Alert.formatProcess(venue, markets) + " from " + node.name()))
             .toList());
-    if (nodes.stream().anyMatch(node -> node.streamValues("config_revocation_blocked").sum() > 0)) {
-      alerts.add(
-          new Alert(
-              Alert.Level.ERROR,
-              "Revocations and changes of limits or markets wait for the former nodes of a moved shard. Start them once, even if they are drained: `leglock cluster apply` names them."));
-    }
 
     List<HaltReport> halts = HaltReport.listHalts(replicas, shardCount, markets);
     alerts.addAll(HaltReport.listAlerts(halts));

@@ -13,9 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The config and its lease follow the voters through a move, and exclude a departed node. */
 class ConfigMembershipTest {
@@ -53,135 +51,102 @@ class ConfigMembershipTest {
 
   @Test
   void restartedVoterGetsALeaseAndCommitsWhileTheLearnerIsDead() {
-    IntStream.range(0, 3)
-        .forEach(shard -> cluster.stalledVotersByShard.put(shard, List.of(0, 1, 2)));
-    placeShards(List.of("C0", "C1", "C3"), 2);
     cluster.sides[3] = 1;
+    placeShards(List.of("C0", "C1", "C3"), 2);
 
     cluster.startNode(1, cluster.nodes[1].copyDisk());
     cluster.advanceTime(5_000);
 
     assertThat(Arrays.copyOf(cluster.nodes, 3)).allMatch(Node::hasLease);
-    cluster.commitChange(this::incrementRevision);
-    assertThat(cluster.listFormerPlacements()).isEmpty();
+    assertChangeCompletes();
   }
 
   @Test
   void revocationWaitsForTheFormerVotersOfAnUnfinishedMove() {
-    cluster.stalledVotersByShard.put(1, List.of(0, 1, 2));
-    cluster.commitChange(config -> moveShard(config, 0, List.of("C2", "C3", "C4")));
-    cluster.commitChange(config -> moveShard(config, 1, List.of("C2", "C3", "C4")));
-    cluster.commitChange(config -> moveShard(config, 2, List.of("C2", "C3", "C4")));
+    cluster.stalledShards.add(1);
+    placeShards(List.of("C2", "C3", "C4"));
     cluster.isVenueReachable = false;
     cluster.sides[0] = 1;
     cluster.sides[1] = 1;
     cluster.advanceTime(1_000);
 
-    cluster.commitChange(this::incrementRevision);
+    ConfigChange change = cluster.commitChange(this::incrementRevision);
 
     assertThat(cluster.nodes[0].hasLease()).isTrue();
-    assertThat(cluster.listFormerPlacements()).containsExactly(List.of("C0", "C1", "C2"));
+    assertThat(cluster.getLoggedRevision()).isLessThan(change.revision());
   }
 
   @Test
-  void revocationWaitsForDepartedNodesThatRenewTheirOwnLease() {
+  void departedNodesOfAPlacementThatWasNeverReachedHaveNoLeaseAndDelayNoChange() {
     drainPartitionedPlacement(List.of("C2", "C3", "C4"));
-    assertThat(cluster.nodes[4].hasLease()).isTrue();
-    assertThat(cluster.listFormerPlacements()).containsExactly(List.of("C2", "C3", "C4"));
+    assertThat(List.of(cluster.nodes[3], cluster.nodes[4])).noneMatch(Node::hasLease);
+    assertChangeCompletes();
 
-    cluster.sides[3] = 0;
-    cluster.advanceTime(4_000);
-    assertThat(cluster.listFormerPlacements()).isEmpty();
-    assertThat(cluster.nodes[3].getRevision()).isEqualTo(cluster.nodes[0].getRevision());
-
-    cluster.sides[3] = 1;
     cluster.startNode(3, cluster.nodes[3].copyDisk());
     cluster.advanceTime(4_000);
     assertThat(List.of(cluster.nodes[3], cluster.nodes[4])).noneMatch(Node::hasLease);
   }
 
   @Test
-  void revocationWaitsForADepartedSoleVoter() {
+  void departedNodeThatWasToBeTheSoleVoterHasNoLeaseAndDelaysNoChange() {
     placeShards(List.of("C0"));
     drainPartitionedPlacement(List.of("C3"));
     cluster.startNode(3, cluster.nodes[3].copyDisk());
     cluster.advanceTime(4_000);
 
-    assertThat(cluster.nodes[3].hasLease()).isTrue();
-    assertThat(cluster.listFormerPlacements()).containsExactly(List.of("C3"));
+    assertThat(cluster.nodes[3].hasLease()).isFalse();
+    assertChangeCompletes();
   }
 
   @Test
-  void deadFormerPlacementBlocksRevocationsUntilOneOfItsNodesStartsOnAnEmptyDisk() {
-    drainPartitionedPlacement(List.of("C2", "C3", "C4"));
-    assertThat(cluster.listFormerPlacements()).containsExactly(List.of("C2", "C3", "C4"));
-
-    cluster.sides[3] = 0;
-    cluster.startNode(3, Disk.ofFile(cluster.nodes[0].store.getConfig()));
-    cluster.advanceTime(4_000);
-    assertThat(cluster.listFormerPlacements()).isEmpty();
-
-    long revision = cluster.nodes[0].getRevision();
-    cluster.commitChange(this::incrementRevision);
-    assertThat(cluster.nodes[3].getRevision()).isEqualTo(revision);
-    assertThat(cluster.listFormerPlacements()).isEmpty();
-  }
-
-  @Test
-  void revocationWaitsForSilentNodesThatAreNotDrained() {
+  void changeWaitsForNoSilentNodeWithoutAReplica() {
     cluster.sides[3] = 1;
     cluster.sides[4] = 2;
     cluster.commitChange(config -> moveShard(config, 2, List.of("C3", "C4", "C2")));
     placeShards(List.of("C0", "C1", "C2"));
-    cluster.advanceTime(20_000);
 
-    assertThat(cluster.listFormerPlacements()).containsExactly(List.of("C2", "C3", "C4"));
+    assertChangeCompletes();
+    assertThat(List.of(cluster.nodes[3], cluster.nodes[4])).noneMatch(Node::hasLease);
   }
 
-  /** C3 has departed, and restarts partitioned on an empty disk, with a file that has it alone. */
-  @Nested
-  class SoleVoterWithAnOutdatedFile {
-    private List<List<String>> formerPlacements;
+  @Test
+  void departedNodeThatCommitsAnOutdatedFileOnAnEmptyDiskHasNoLeaseAndDelaysNoChange() {
+    placeShards(List.of("C0"));
+    ClusterConfig config = cluster.nodes[0].store.getConfig();
+    List<ShardConfig> shards =
+        config.shards().stream()
+            .map(shard -> new ShardConfig(shard.initialNodes(), List.of("C3")))
+            .toList();
+    drainPartitionedPlacement(List.of("C3"));
+    cluster.sides[4] = 2;
+    cluster.startNode(3, Disk.ofFile(config.withPlacement(config.coordinators(), shards)));
+    cluster.advanceTime(15_000);
+    assertThat(cluster.nodes[3].store.getVersion().isCommitted()).isTrue();
+    assertThat(cluster.nodes[3].hasLease()).isFalse();
 
-    @BeforeEach
-    void restartAndReconnect() {
-      placeShards(List.of("C0"));
-      List<ShardConfig> shards =
-          cluster.nodes[0].store.getConfig().shards().stream()
-              .map(shard -> new ShardConfig(shard.initialNodes(), List.of("C3")))
-              .toList();
-      ClusterConfig config = cluster.nodes[0].store.getConfig();
-      drainPartitionedPlacement(List.of("C3"));
-      cluster.sides[4] = 2;
-      cluster.startNode(3, Disk.ofFile(config.withPlacement(config.coordinators(), shards)));
-      cluster.advanceTime(15_000);
-      assertThat(cluster.nodes[3].store.getVersion().isCommitted()).isTrue();
-      cluster.sides[3] = 0;
-      cluster.advanceTime(4_000);
-      formerPlacements = cluster.listFormerPlacements();
-    }
+    cluster.sides[3] = 0;
+    cluster.advanceTime(4_000);
 
-    @Test
-    @ExpectedToFail(
-        value = "journal/bugs/departed-node-diverges.md: it has committed its file",
-        withExceptions = AssertionError.class)
-    void endsTheWait() {
-      assertThat(formerPlacements).isEmpty();
-    }
+    assertChangeCompletes();
+    assertThat(cluster.nodes[3].hasLease()).isFalse();
   }
 
   @Test
   void deposedLeaderDoesNotFinishAMoveBackToItsOwnVoters() {
-    cluster.staleVotersByNode.put(2, List.of(2, 0, 1));
-    cluster.commitChange(config -> moveShard(config, 1, List.of("C0", "C1", "C3")));
-    cluster.stalledVotersByShard.put(1, List.of(0, 1, 3));
+    int deposedNode = findShardLeader(1);
+    List<String> otherNames = new ArrayList<>(List.of("C0", "C1", "C2", "C3"));
+    otherNames.remove(deposedNode);
+    cluster.pausedShardNodes.add(deposedNode);
+    cluster.commitChange(config -> moveShard(config, 1, otherNames));
+    cluster.advanceTime(3_000);
+    cluster.stalledShards.add(1);
 
     placeShards(List.of("C0", "C1", "C2"), 3);
     assertThat(cluster.nodes).noneMatch(node -> node.store.getMoves().isFinished());
 
-    cluster.staleVotersByNode.clear();
-    cluster.stalledVotersByShard.clear();
-    cluster.advanceTime(2_000);
+    cluster.pausedShardNodes.clear();
+    cluster.stalledShards.clear();
+    cluster.advanceTime(4_000);
     assertThat(cluster.nodes).allMatch(node -> node.store.getMoves().isFinished());
   }
 
@@ -219,12 +184,12 @@ class ConfigMembershipTest {
 
   @Test
   void leaderlessReplicaAdmitsADepartedNodeThatItListsAsAVoter() {
+    Disk diskBeforeMove = cluster.nodes[0].copyDisk();
     placeShards(List.of("C0", "C1", "C3"), 2, 4);
-    cluster.stalledVotersByShard.put(1, List.of(1, 0, 2, 3));
-    cluster.advanceTime(100);
     assertThat(cluster.nodes[0].store.isRefused(2)).isTrue();
 
-    cluster.areShardsLeaderless = true;
+    cluster.sides[0] = 1;
+    cluster.startNode(0, diskBeforeMove.withRecord(cluster.nodes[0].store.getRecord()));
     cluster.advanceTime(100);
 
     assertThat(cluster.nodes[0].store.isRefused(2)).isFalse();
@@ -232,22 +197,34 @@ class ConfigMembershipTest {
   }
 
   @Test
-  void drainedNodeDoesNotDepartWhileItsPromotionIsUncommitted() {
-    cluster.pendingMembersByShard.put(1, List.of(0, 1, 2, 3));
+  void drainedNodeDoesNotDepartWhileItIsALearner() {
+    cluster.pausedShardNodes.add(3);
+    cluster.commitChange(config -> moveShard(config, 1, List.of("C0", "C1", "C3")));
+    cluster.stalledShards.add(1);
     placeShards(List.of("C0", "C1", "C2"), 3);
     assertThat(cluster.nodes).noneMatch(node -> node.store.isRefused(3));
 
-    cluster.pendingMembersByShard.clear();
+    cluster.stalledShards.clear();
     cluster.advanceTime(2_000);
 
-    assertThat(cluster.nodes).allMatch(node -> node.store.isRefused(3));
+    assertThat(cluster.nodes)
+        .filteredOn(node -> node != cluster.nodes[3])
+        .allMatch(node -> node.store.isRefused(3));
+  }
+
+  private void assertChangeCompletes() {
+    long revision = cluster.commitChange(this::incrementRevision).revision();
+    assertThat(cluster.getLoggedRevision()).isEqualTo(revision);
+  }
+
+  private int findShardLeader(int shard) {
+    return cluster.nodes[0].shards.listShardStatuses().get(shard).leaderNode();
   }
 
   /** C3 and C4 are partitioned while shard 2 moves to {@code names}, and are then drained. */
   private void drainPartitionedPlacement(List<String> names) {
     List<String> formerNames = cluster.nodes[0].store.getConfig().shards().get(2).nodes();
-    cluster.stalledVotersByShard.put(
-        2, cluster.nodes[0].store.getTopology().shards().get(2).nodes());
+    cluster.stalledShards.add(2);
     cluster.commitChange(config -> moveShard(config, 2, names));
     cluster.isVenueReachable = false;
     cluster.sides[3] = 1;

@@ -1,5 +1,7 @@
 package io.leglock.runtime.control;
 
+import io.leglock.runtime.config.ShardConfig;
+import io.leglock.storage.log.MemoryLog;
 import static io.leglock.runtime.TestConfigs.parseConfig;
 import static io.leglock.runtime.control.SimulatedConfigCluster.ADMIN_TOKEN;
 import static io.leglock.runtime.control.SimulatedConfigCluster.COORDINATOR_COUNT;
@@ -20,9 +22,9 @@ import io.leglock.runtime.config.YamlFiles;
 import io.leglock.runtime.control.SimulatedConfigCluster.Disk;
 import io.leglock.runtime.control.SimulatedConfigCluster.Node;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +70,7 @@ class ConfigReplicationTest {
 
   private static Disk moveNodeC2(Disk disk) {
     String text = YamlFiles.formatValue(disk.storedRecord().config()).replace("host2", "moved");
-    return new Disk(disk.storedRecord().withConfig(TestConfigs.parseConfig(text)), disk.log());
+    return disk.withRecord(disk.storedRecord().withConfig(TestConfigs.parseConfig(text)));
   }
 
   @Test
@@ -83,7 +85,7 @@ class ConfigReplicationTest {
       for (int step = 0; step < 12_000; step++) {
         injectRandomEvent(restoredNode, backup);
         cluster.runStep();
-        long distributed = findDistributedRevision();
+        long distributed = cluster.getLoggedRevision();
         if (distributed > revisionsByCompletionNs.lastEntry().getValue()) {
           revisionsByCompletionNs.put(cluster.nowNs + ConfigLease.DURATION.toNanos(), distributed);
         }
@@ -138,6 +140,59 @@ class ConfigReplicationTest {
   }
 
   @Test
+  void restartedNodeGetsALeaseWhileAnotherNodeOfItsShardIsDead() {
+    cluster.advanceTime(2_000);
+    cluster.sides[1] = 1;
+    cluster.startNode(0, cluster.nodes[0].copyDisk());
+    cluster.advanceTime(3_000);
+
+    assertThat(cluster.nodes)
+        .extracting(Node::hasLease)
+        .containsExactly(true, false, true, true, true);
+  }
+
+  @Test
+  void survivorsKeepTheirLeaseThroughoutTheLossOfAnyNode() {
+    cluster.advanceTime(2_000);
+    for (int lostNode = 0; lostNode < COORDINATOR_COUNT; lostNode++) {
+      cluster.sides[lostNode] = 1;
+      for (int step = 0; step < 300; step++) {
+        cluster.runStep();
+        assertThat(cluster.nodes)
+            .filteredOn(Node::hasLease)
+            .hasSizeGreaterThanOrEqualTo(COORDINATOR_COUNT - 1);
+      }
+      cluster.sides[lostNode] = 0;
+      cluster.advanceTime(1_000);
+    }
+  }
+
+  @Test
+  void shardLogsNoRevisionThatOnlyItsLeaderHasStored() {
+    cluster.advanceTime(2_000);
+    Node leader =
+        Arrays.stream(cluster.nodes)
+            .filter(
+                node ->
+                    node.shards.listShardStatuses().stream()
+                        .anyMatch(status -> status.leaderNode() == status.node()))
+            .findFirst()
+            .orElseThrow();
+    cluster.dropsConfigMessages = true;
+    leader.store.adoptIfNewer(
+        leader
+            .store
+            .getRecord()
+            .createSuccessor(incrementRevision(SEED_CONFIG), "desk", "", Instant.EPOCH));
+
+    cluster.advanceTime(1_000);
+    assertThat(cluster.committedRevisionsByShard.values()).containsOnly(SEED_CONFIG.revision());
+    cluster.dropsConfigMessages = false;
+    cluster.advanceTime(2_000);
+    assertThat(cluster.getLoggedRevision()).isEqualTo(SEED_CONFIG.revision() + 1);
+  }
+
+  @Test
   void importsTheNewestFileAndThenNoOther() {
     cluster.startNode(2, Disk.ofFile(SEED_CONFIG.withRevision(7)));
     cluster.advanceTime(2_000);
@@ -147,7 +202,34 @@ class ConfigReplicationTest {
   }
 
   @Test
-  void recordsTheAuthorAndLogsNoRejectedChange() {
+void importsTheNewestFileOfTheFirstReleaseAfterAnInitialNodeHasLeft() {
+  cluster.logsRevisions = false;
+  cluster.advanceTime(2_000);
+  cluster.commitChange(config -> {
+    List<ShardConfig> shards = new ArrayList<>(config.shards());
+    shards.set(0, new ShardConfig(shards.get(0).initialNodes(), List.of("C1", "C2", "C3")));
+    return config.withPlacement(config.coordinators(), shards);
+  });
+  cluster.advanceTime(3_000);
+  ClusterConfig newestFile = cluster.nodes[1].store.getConfig();
+  List<Disk> disks = new ArrayList<>();
+  for (Disk disk : cluster.copyDisks()) {
+    ClusterConfig file = disks.size() == 1 ? SEED_CONFIG : newestFile;
+    disks.add(new Disk(ConfigRecord.ofFile(file), new MemoryLog(), disk.shardLog()));
+  }
+
+  cluster.logsRevisions = true;
+  cluster.sides[0] = 1;
+  cluster.startNodes(disks);
+  cluster.startVenue(Disk.ofFile(SEED_CONFIG.withoutPolicy()));
+  cluster.advanceTime(3_000);
+
+  assertThat(Arrays.copyOfRange(cluster.nodes, 1, COORDINATOR_COUNT)).allMatch(node -> node.hasLease() && node.store.getConfig().equals(newestFile));
+  assertThat(cluster.getLoggedRevision()).isEqualTo(newestFile.revision());
+}
+
+@Test
+void recordsTheAuthorAndLogsNoRejectedChange() {
     cluster.advanceTime(2_000);
     assertRejected("wrong", this::incrementRevision, "not an admin token");
     assertRejected(ADMIN_TOKEN, config -> config.withRevision(4), "revision is 4: expected 6");
@@ -184,7 +266,7 @@ class ConfigReplicationTest {
     for (Node node : cluster.nodes) {
       try {
         answers.add(node.actor.getLog().listChanges(ADMIN_TOKEN));
-        answers.add(node.actor.getLog().listFormerPlacements());
+
       } catch (RequestFailedException e) {
         assertThat(e.getCode()).isEqualTo(ErrorCode.NO_QUORUM);
       }
@@ -192,7 +274,7 @@ class ConfigReplicationTest {
     cluster.advanceTime(10_000);
 
     assertThat(answers)
-        .hasSize(2)
+        .hasSize(1)
         .allMatch(
             answer ->
                 answer instanceof CompletableFuture<?> future && future.isCompletedExceptionally());
@@ -227,12 +309,7 @@ class ConfigReplicationTest {
         new ConfigMessage(
             ConfigMessage.Kind.POLL,
             new ConfigPoll(
-                1,
-                1,
-                true,
-                token,
-                new ConfigEvidence("", new ConfigVersion(false, 1, "")),
-                new BitSet())),
+                1, 1, true, token, new ConfigEvidence("", new ConfigVersion(false, 1, "")))),
         cluster.nowNs);
     cluster.runStep();
     return cluster.externalMessages.stream()
@@ -258,24 +335,11 @@ class ConfigReplicationTest {
     } else if (choice < 6) {
       cluster.startNode(node, cluster.nodes[node].copyDisk());
     } else if (choice < 8) {
-      cluster.startNode(restoredNode, new Disk(backup.storedRecord(), backup.log().copy()));
+      cluster.startNode(restoredNode, backup);
     } else if (choice < 14) {
       LimitConfig limit =
           new LimitConfig("all", BigDecimal.valueOf(cluster.nowNs), null, null, Map.of(), null);
       var unused = cluster.proposeChange(ADMIN_TOKEN, config -> config.withLimits(List.of(limit)));
     }
-  }
-
-  /** Returns the newest revision that a majority of every shard's nodes have. */
-  private long findDistributedRevision() {
-    return SEED_CONFIG.toTopology().shards().stream()
-        .mapToLong(
-            shard ->
-                shard.nodes().stream()
-                    .mapToLong(node -> cluster.nodes[node].getRevision())
-                    .sorted()
-                    .toArray()[1])
-        .min()
-        .orElseThrow();
   }
 }

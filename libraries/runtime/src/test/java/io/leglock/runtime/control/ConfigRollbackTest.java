@@ -18,11 +18,11 @@ import io.leglock.runtime.config.TokenConfig;
 import io.leglock.runtime.control.SimulatedConfigCluster.Disk;
 import io.leglock.runtime.control.SimulatedConfigCluster.Node;
 import io.leglock.runtime.http.ProblemException;
-import io.leglock.storage.log.MemoryLog;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -178,10 +178,10 @@ class ConfigRollbackTest {
   void refillsAnOlderOrEmptyLogWithTheWholeHistory() {
     ConfigChange change = cluster.commitChange(this::incrementRevision);
     ConfigRecord current = cluster.nodes[0].store.getRecord();
-    cluster.startNodes(oldDisks.stream().map(disk -> new Disk(current, disk.log())).toList());
+    cluster.startNodes(oldDisks.stream().map(disk -> disk.withRecord(current)).toList());
     cluster.advanceTime(3_000);
     assertThat(cluster.commitChange(config -> config)).isEqualTo(change);
-    cluster.startNodes(oldDisks.stream().map(disk -> new Disk(current, new MemoryLog())).toList());
+    cluster.startNodes(oldDisks.stream().map(disk -> Disk.ofRecord(current)).toList());
     cluster.advanceTime(3_000);
     cluster.commitChange(this::incrementRevision);
     assertThat(cluster.nodes[4].store.getRecord().history())
@@ -194,7 +194,7 @@ class ConfigRollbackTest {
     cluster.commitChange(config -> moveShard(config, 0, "C3", "C1", "C2"));
     ConfigRecord current = cluster.nodes[0].store.getRecord();
     cluster.sides[0] = 1;
-    cluster.startNodes(oldDisks.stream().map(disk -> new Disk(current, new MemoryLog())).toList());
+    cluster.startNodes(oldDisks.stream().map(disk -> Disk.ofRecord(current)).toList());
     cluster.advanceTime(3_000);
     assertThat(cluster.proposeChange(ADMIN_TOKEN, this::incrementRevision)).isNull();
 
@@ -207,23 +207,45 @@ class ConfigRollbackTest {
   }
 
   @Test
-  void listsAFormerPlacementForAsLongAsItRenewsItsOwnLease() {
+  void changeIsIncompleteForAsLongAsAFormerPlacementLeadsItsShard() {
     cluster.sides[3] = 1;
     cluster.sides[4] = 1;
     // The venue would tell both sides of the newer revision.
     cluster.isVenueReachable = false;
     cluster.commitChange(config -> moveShard(config, 2, "C2", "C0", "C4"));
     cluster.commitChange(this::incrementRevision);
-    cluster.startNode(0, cluster.nodes[0].copyDisk());
     cluster.advanceTime(10_000);
     assertThat(cluster.nodes[4].hasLease()).isTrue();
     assertThat(cluster.nodes[4].getRevision()).isEqualTo(SEED_CONFIG.revision());
-    assertThat(cluster.listFormerPlacements()).containsExactly(List.of("C2", "C3", "C4"));
+    assertThat(cluster.getLoggedRevision()).isEqualTo(SEED_CONFIG.revision());
 
     cluster.sides[3] = 0;
     cluster.advanceTime(4_000);
-    assertThat(cluster.listFormerPlacements()).isEmpty();
+    assertThat(cluster.getLoggedRevision()).isEqualTo(SEED_CONFIG.revision() + 2);
     assertThat(cluster.nodes[4].hasLease()).isFalse();
+  }
+
+  @Test
+  void shardLogWithANewerRevisionStopsNodesWhoseConfigWasRolledBack() {
+    cluster.commitChange(this::incrementRevision);
+    cluster.isVenueReachable = false;
+    cluster.startNodes(
+        IntStream.range(0, oldDisks.size())
+            .mapToObj(
+                node ->
+                    new Disk(
+                        oldDisks.get(node).storedRecord(),
+                        oldDisks.get(node).log(),
+                        cluster.nodes[node].copyDisk().shardLog()))
+            .toList());
+    for (int step = 0; step < 500; step++) {
+      cluster.runStep();
+      assertThat(cluster.nodes).noneMatch(Node::hasLease);
+    }
+
+    assertStopped("the log of shard");
+    assertThatCode(() -> cluster.nodes[4].store.requireCurrentAdmin(ADMIN_TOKEN, cluster.nowNs))
+        .doesNotThrowAnyException();
   }
 
   /** Throws no {@link AssertionError}, which would pass for the expected failure. */

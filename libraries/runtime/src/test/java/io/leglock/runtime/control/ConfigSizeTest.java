@@ -11,7 +11,6 @@ import io.leglock.protocol.message.ConfigMessage;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.TokenConfig;
 import io.leglock.runtime.config.YamlFiles;
-import io.leglock.runtime.control.SimulatedConfigCluster.Disk;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,7 +49,8 @@ class ConfigSizeTest {
     List<Throwable> errors = new ArrayList<>();
     for (SimulatedConfigCluster.Node node : cluster.nodes) {
       ConfigRoutes routes =
-          new ConfigRoutes(node.store, node.actor.getLog(), task -> new Thread(task).start());
+          new ConfigRoutes(
+              node.store, node.actor.getLog(), node.shards, task -> new Thread(task).start());
       errors.add(
           catchThrowable(
               () ->
@@ -83,8 +83,7 @@ class ConfigSizeTest {
             0, first.initialLogNodes(), SEED_CONFIG.withRevision(lastRevision), history);
     // Without a quorum, the test spends no time on the log.
     Arrays.setAll(cluster.sides, node -> node);
-    cluster.startNodes(
-        cluster.copyDisks().stream().map(disk -> new Disk(last, disk.log())).toList());
+    cluster.startNodes(cluster.copyDisks().stream().map(disk -> disk.withRecord(last)).toList());
     cluster.advanceTime(1_000);
 
     assertThat(cluster.externalMessages)
@@ -111,7 +110,6 @@ class ConfigSizeTest {
             full,
             cluster.nodes[0].store.getMarkets(),
             MarketStore.createInMemory(),
-            List.of(),
             OptionalInt.empty(),
             Optional.empty(),
             "operator",

@@ -234,12 +234,11 @@ class ConfigStoreTest {
     assertThat(openStore(TEXT).getRecord()).isEqualTo(next);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"archive", "log-1"})
-  void givesNoLeaseToAConfigThatIsOlderThanTheShardData(String dataName) throws IOException {
+  @Test
+  void givesNoLeaseToAConfigThatIsOlderThanTheArchive() throws IOException {
     Path recordFile = directory.root().resolve("data/C0/config");
     byte[] oldRecord = Files.readAllBytes(recordFile);
-    Files.createDirectory(recordFile.resolveSibling(dataName));
+    Files.createDirectory(recordFile.resolveSibling("archive"));
     ConfigRecord next = adoptNextRevision();
     Files.write(recordFile, oldRecord);
     Files.write(RecordFile.ofHost(directory).path(), oldRecord);
@@ -248,7 +247,7 @@ class ConfigStoreTest {
     store.saveRecord();
     store.extendLease(Long.MAX_VALUE);
     assertThat(store.findWaitReason().orElseThrow())
-        .contains("rolled back", dataName + "/config-stamp has revision 7");
+        .contains("rolled back", "archive/config-stamp has revision 7");
     store.adoptIfNewer(next);
     store.extendLease(Long.MAX_VALUE);
     assertThat(store.findWaitReason()).isEmpty();

@@ -7,7 +7,7 @@ import io.leglock.client.RequestFailedException;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
-import io.leglock.protocol.cluster.ShardStatus;
+import io.leglock.protocol.message.ConfigMessage;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.metrics.Metrics;
@@ -18,10 +18,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
@@ -55,9 +56,17 @@ final class SimulatedConfigCluster {
 
   private static final int STEP_MS = 10;
 
-  record Disk(ConfigRecord storedRecord, MemoryLog log) {
+  record Disk(ConfigRecord storedRecord, MemoryLog log, MemoryLog shardLog) {
     static Disk ofFile(ClusterConfig config) {
-      return new Disk(ConfigRecord.ofFile(config), new MemoryLog());
+      return ofRecord(ConfigRecord.ofFile(config));
+    }
+
+    static Disk ofRecord(ConfigRecord stored) {
+      return new Disk(stored, new MemoryLog(), new MemoryLog());
+    }
+
+    Disk withRecord(ConfigRecord stored) {
+      return new Disk(stored, log, shardLog);
     }
   }
 
@@ -67,22 +76,29 @@ final class SimulatedConfigCluster {
   final class Node implements ConfigStore.Listener {
     final ConfigStore store;
     final ConfigActor actor;
+    final SimulatedShards shards;
     private final MemoryLog log;
+    private final MemoryLog shardLog;
     private long leaseExpiryNs;
 
     private Node(Address self, Disk disk) {
       log = disk.log().copy();
+      shardLog = disk.shardLog().copy();
       store = new ConfigStore(disk.storedRecord(), unused -> {}, MarketStore.createInMemory());
       store.setListener(this);
-      Network network = (receiver, message) -> inFlight.add(new Delivery(self, receiver, message));
+      Network network =
+          (receiver, message) -> inFlight.add(new Delivery(self, receiver, message.toRecord()));
+      shards =
+          self.role() == Address.Role.VENUE
+              ? null
+              : new SimulatedShards(SimulatedConfigCluster.this, self, store, shardLog, network);
       actor =
           self.role() == Address.Role.VENUE
-              ? new ConfigActor(
-                  store, new ConfigFollower(self, "", store, network, random, nowNs), new Metrics())
+              ? new ConfigActor(self, "", store, network, random, new Metrics())
               : ConfigActor.createForNode(
                   self,
                   store,
-                  () -> listShardStatuses(self.index()),
+                  shards,
                   log,
                   network,
                   random,
@@ -91,26 +107,16 @@ final class SimulatedConfigCluster {
                   nowNs);
     }
 
-    /** The first desired node of a shard leads it, and has moved it unless it is stalled. */
-    private List<ShardStatus> listShardStatuses(int node) {
-      List<ShardStatus> statuses = new ArrayList<>();
-      for (int shard = 0; shard < SEED_CONFIG.shards().size(); shard++) {
-        List<Integer> voters =
-            stalledVotersByShard.getOrDefault(
-                shard, store.getTopology().shards().get(shard).nodes());
-        voters = staleVotersByNode.getOrDefault(node, voters);
-        int leader = areShardsLeaderless ? -1 : voters.get(0);
-        if (voters.contains(node)) {
-          statuses.add(
-              new ShardStatus(shard, node, leader, 1, 1, voters, null, List.of(), null, List.of())
-                  .withLatestMembers(pendingMembersByShard.getOrDefault(shard, voters)));
-        }
+    private void receiveMessage(Address sender, Message message) {
+      if (message instanceof ConfigMessage) {
+        actor.onMessage(sender, message, nowNs);
+      } else if (!store.isRefused(sender.index()) && !shards.isPaused()) {
+        shards.host.onMessage(sender, message, nowNs);
       }
-      return statuses;
     }
 
     Disk copyDisk() {
-      return new Disk(store.getRecord(), log.copy());
+      return new Disk(store.getRecord(), log.copy(), shardLog.copy());
     }
 
     boolean hasLease() {
@@ -135,16 +141,21 @@ final class SimulatedConfigCluster {
   /** Only nodes with equal values reach each other. */
   int[] sides = new int[COORDINATOR_COUNT];
 
-  final Map<Integer, List<Integer>> stalledVotersByShard = new HashMap<>();
-  final Map<Integer, List<Integer>> pendingMembersByShard = new HashMap<>();
+  /** The shards whose replicas ignore a new placement. */
+  final Set<Integer> stalledShards = new HashSet<>();
 
-  /** What a node whose lane is paused reports for every shard. */
-  final Map<Integer, List<Integer>> staleVotersByNode = new HashMap<>();
+  /** The nodes whose replicas do nothing, while their config actors run. */
+  final Set<Integer> pausedShardNodes = new HashSet<>();
 
-  boolean areShardsLeaderless;
+  final Map<Integer, Long> committedRevisionsByShard = new HashMap<>();
 
   Node venue;
   boolean isVenueReachable = true;
+  boolean dropsConfigMessages;
+
+/** False gives the shards the logs of a release before 0.5.0. */
+boolean logsRevisions = true;
+
 
   /** What the nodes have sent to venues and clients. */
   final List<Message> externalMessages = new ArrayList<>();
@@ -205,6 +216,8 @@ final class SimulatedConfigCluster {
         delivery ->
             delivery.receiver().role() == Address.Role.COORDINATOR
                 && delivery.receiver().index() >= nodes.length);
+    inFlight.removeIf(
+        delivery -> dropsConfigMessages && delivery.message() instanceof ConfigMessage);
     List<Delivery> deliveries = List.copyOf(inFlight);
     inFlight.clear();
     for (Delivery delivery : deliveries) {
@@ -219,33 +232,24 @@ final class SimulatedConfigCluster {
       } else if (delivery.sender().role() == Address.Role.VENUE
           ? isVenueReachable
           : sides[receiver] == sides[delivery.sender().index()]) {
-        nodes[receiver].actor.onMessage(delivery.sender(), delivery.message(), nowNs);
+        nodes[receiver].receiveMessage(delivery.sender(), delivery.message());
       }
     }
     for (Node node : nodes) {
       node.log.completeSync();
+      node.shardLog.completeSync();
+      node.shards.poll(read -> node.actor.onShardRead(read, nowNs));
       node.actor.poll(nowNs);
     }
     venue.actor.poll(nowNs);
   }
 
-  List<List<String>> listFormerPlacements() {
-    CompletableFuture<List<List<String>>> placements =
-        Arrays.stream(nodes)
-            .map(
-                node -> {
-                  try {
-                    return node.actor.getLog().listFormerPlacements();
-                  } catch (RequestFailedException e) {
-                    return null;
-                  }
-                })
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElseThrow();
-    advanceTime(500);
-    assertThat(placements).isCompleted();
-    return placements.join();
+  /** Returns the revision that every shard has committed. */
+  long getLoggedRevision() {
+    return IntStream.range(0, SEED_CONFIG.shards().size())
+        .mapToLong(shard -> committedRevisionsByShard.getOrDefault(shard, 0L))
+        .min()
+        .orElseThrow();
   }
 
   ConfigChange commitChange(UnaryOperator<ClusterConfig> change) {
@@ -259,13 +263,7 @@ final class SimulatedConfigCluster {
   CompletableFuture<ConfigChange> proposeChange(String token, UnaryOperator<ClusterConfig> change) {
     for (Node node : nodes) {
       try {
-        ConfigLog log = node.actor.getLog();
-        ClusterConfig next = change.apply(node.store.getConfig());
-        ChangeValidator validator = log.createValidator(token);
-        return validator
-            .findEarlierChange(next)
-            .map(CompletableFuture::completedFuture)
-            .orElseGet(() -> log.appendChange(validator, validator.createEntry(token, next)));
+        return node.actor.proposeChange(token, change.apply(node.store.getConfig()));
       } catch (RequestFailedException e) {
         if (e.getCode() != ErrorCode.NO_QUORUM) {
           throw e;

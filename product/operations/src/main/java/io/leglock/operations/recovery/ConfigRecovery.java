@@ -126,7 +126,7 @@ public final class ConfigRecovery {
       ConfigMerge merge = mergeInputs(plan, reports);
       try {
         if (merge.getBase().isCommitted() && merge.isLinear() && hasHolder(reports, merge)) {
-          return waitUntilServed(merge.getBase(), reports.keySet(), SETTLE_TIMEOUT);
+          return waitUntilServed(merge.getBase(), reports.keySet(), SETTLE_TIMEOUT, () -> {});
         }
       } catch (ClusterException e) {
         progress.accept("Restarting the config log: " + e.getMessage());
@@ -134,7 +134,8 @@ public final class ConfigRecovery {
       try {
         ConfigRecord next = merge.createRecord(Instant.now());
         sendRecord(next, merge, reports.keySet());
-        return waitUntilServed(next, reports.keySet(), timeout);
+        return waitUntilServed(
+            next, reports.keySet(), timeout, () -> bootstrapShards(reports.keySet()));
       } catch (ConcurrentChangeException e) {
         if (attempt == MAX_ATTEMPT_COUNT) {
           throw new ClusterException("the config keeps changing: repeat the recovery", e);
@@ -184,8 +185,23 @@ public final class ConfigRecovery {
     progress.accept("Reinstated the config as " + next.toVersion().formatText() + ".");
   }
 
+  /** A lease needs a shard with a leader, and empty replicas wait for a replaced initial node. */
+  private void bootstrapShards(Collection<ProcessConfig> nodes) {
+    for (ProcessConfig node : nodes) {
+      try {
+        http.sendCommand(node, ConfigRoutes.BOOTSTRAP_PATH, "");
+      } catch (IOException e) {
+        // The next query of this node reports the error.
+      }
+    }
+  }
+
+  /** Runs {@code onMissingLease} each time that a node does not serve its config. */
   private ClusterConfig waitUntilServed(
-      ConfigRecord expected, Collection<ProcessConfig> nodes, Duration waitTimeout) {
+      ConfigRecord expected,
+      Collection<ProcessConfig> nodes,
+      Duration waitTimeout,
+      Runnable onMissingLease) {
     Polling.waitUntilClear(
         waitTimeout,
         () -> {
@@ -198,6 +214,7 @@ public final class ConfigRecovery {
                 return node.name() + " lacks " + expected.toVersion().formatText();
               }
             } catch (IOException e) {
+              onMissingLease.run();
               return String.valueOf(e.getMessage());
             }
           }
@@ -248,7 +265,7 @@ public final class ConfigRecovery {
       for (ConfigEvidence evidence : report.evidence()) {
         if (!merge.containsEvidence(evidence)) {
           throw new ClusterException(
-              "%s, which is in no input, so its names cannot be known: pass a newer backup, or the venues' data directories. If that revision is gone for good, stop its holder and restart all nodes"
+              "%s, which is in no input, so its names cannot be known: pass a newer backup, or the venues' data directories. If that revision is gone for good, stop its holder and restart all nodes. If that is a shard, restart them on empty data directories"
                   .formatted(evidence.formatText()));
         }
       }

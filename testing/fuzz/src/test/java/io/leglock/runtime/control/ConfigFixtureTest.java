@@ -9,6 +9,7 @@ import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.TokenConfig;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -35,8 +36,7 @@ class ConfigFixtureTest {
   void formatsAndParsesUnfinishedMoves() throws IOException {
     ConfigRecord moving =
         ConfigRecord.parseText(FORMAT_3_FILE, Fixtures.readText(FORMAT_3_FILE))
-            .withMoves(
-                new Moves(false, List.of(new Moves.FormerPlacement(0, List.of(0))), List.of(1)));
+            .withMoves(new Moves(false, List.of(0), List.of(1)));
 
     assertThat(ConfigRecord.parseText("format 3", Fixtures.readText("stored-config-3-moving.txt")))
         .isEqualTo(moving);
@@ -79,6 +79,12 @@ class ConfigFixtureTest {
                 "author",
                 "time",
                 "description"));
+  }
+
+  @Test
+  void readsAnEntryOfFormat2() {
+    assertThat(ConfigEntry.decodeBytes(HexFormat.of().parseHex("0204746578740103020304")))
+        .isEqualTo(new ConfigEntry(List.of(), "text"));
   }
 
   private static ConfigEntry decodeFormat1(long... revisions) throws IOException {

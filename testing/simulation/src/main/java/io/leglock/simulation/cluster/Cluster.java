@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The processes of one run, wired to the simulated network and to the invariants. */
 public final class Cluster {
@@ -46,6 +47,7 @@ public final class Cluster {
   private final List<GatewayProcess> gateways = new ArrayList<>();
   private final ClientProcess revocableClient;
   private Map<Integer, VenueSchedule> schedules = Map.of();
+  private @Nullable ConfigOperator configOperator;
   private Topology topology;
   private AccessPolicy policy = ClusterShape.createPolicy(ClusterShape.REVOCABLE_TOKEN);
 
@@ -88,6 +90,16 @@ public final class Cluster {
     clients.add(createClient(0, ClusterShape.ADMIN_TOKEN));
     clients.add(createClient(1, ClusterShape.TRADER_TOKEN));
     revocableClient = createClient(2, ClusterShape.REVOCABLE_TOKEN);
+  }
+
+  /** Has every process run its config actor, and take its config from it. None may have started. */
+  public void enableConfigActors() {
+    configOperator = new ConfigOperator(this);
+  }
+
+  /** Returns null if the processes get each config from this class, and have leases without end. */
+  public @Nullable ConfigOperator getConfigOperator() {
+    return configOperator;
   }
 
   public RunContext getContext() {
@@ -281,6 +293,10 @@ public final class Cluster {
 
   Topology getTopology() {
     return topology;
+  }
+
+  void setTopology(Topology committed) {
+    topology = committed;
   }
 
   AccessPolicy getPolicy() {

@@ -2,11 +2,16 @@ package io.leglock.simulation.cluster;
 
 import io.leglock.coordinator.CoordinatorLane;
 import io.leglock.coordinator.ShardSettings;
+import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.cluster.LoggedConfig;
 import io.leglock.protocol.cluster.ShardStatus;
+import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.NameFormat;
+import io.leglock.runtime.control.ConfigActor;
+import io.leglock.runtime.control.NodeShards;
 import io.leglock.simulation.runtime.DiskFiles;
 import io.leglock.simulation.runtime.EventLoop;
 import io.leglock.simulation.runtime.Scheduler;
@@ -17,6 +22,7 @@ import io.leglock.storage.log.MemoryLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,10 +31,11 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A coordinator node: a production {@link CoordinatorLane} for each lane, on simulated disks. */
-public final class CoordinatorProcess extends NodeProcess {
+public final class CoordinatorProcess extends NodeProcess
+    implements NodeShards, ConfigHost.Consumers {
   /** So few rows that every run wraps the rings and uses overflow rows. */
   private static final int RING_SIZE = 8;
 
@@ -100,9 +107,67 @@ public final class CoordinatorProcess extends NodeProcess {
   @Override
   List<EventLoop> openActors() {
     ArchiveStore store = openStore();
-    return IntStream.range(0, cluster.getShape().laneCount())
-        .mapToObj(laneIndex -> createLoop(laneIndex, store))
-        .toList();
+    ConfigHost config = startConfigHost(cluster.getShape().laneCount());
+    List<EventLoop> loops = new ArrayList<>();
+    for (int laneIndex = 0; laneIndex < cluster.getShape().laneCount(); laneIndex++) {
+      loops.add(createLoop(laneIndex, store, config));
+    }
+    if (config != null) {
+      loops.add(createConfigLoop(config));
+    }
+    return loops;
+  }
+
+  private EventLoop createConfigLoop(ConfigHost config) {
+    for (CoordinatorLane lane : lanes) {
+      lane.setPolicyExpiry(0);
+      lane.setConfigReadListener(
+          read -> config.submitToActor((actor, nowNs) -> actor.onShardRead(read, nowNs)));
+    }
+    Address address = Address.ofCoordinator(getIndex(), 0);
+    MemoryLog log = openLog("config-log");
+    ConfigActor actor =
+        ConfigActor.createForNode(
+            address,
+            config.store,
+            this,
+            log,
+            cluster.getNetwork().createLink(address),
+            new Random(context.random().nextLong()),
+            context.metrics(),
+            () -> Instant.EPOCH.plusNanos(context.scheduler().getNowNs()),
+            getClock().getNowNs());
+    return config.createLoop(address, actor, log::startSync, this);
+  }
+
+  @Override
+  public void applyConfig(Topology topology, AccessPolicy policy) {
+    submitToLanes(lane -> lane.updateConfiguration(topology, policy));
+  }
+
+  @Override
+  public void extendLease(long expiryNs) {
+    submitToLanes(lane -> lane.setPolicyExpiry(expiryNs));
+  }
+
+  @Override
+  public List<ShardStatus> listShardStatuses() {
+    return lanes.stream().flatMap(lane -> lane.getShardStatuses().stream()).toList();
+  }
+
+  @Override
+  public void proposeConfig(int shard, LoggedConfig config) {
+    submitToLanes(lane -> lane.proposeConfig(shard, config));
+  }
+
+  @Override
+  public void confirmPlacement() {
+    submitToLanes(CoordinatorLane::confirmPlacement);
+  }
+
+  @Override
+  public void bootstrapEmptyShards() {
+    submitToLanes(CoordinatorLane::bootstrapEmptyShards);
   }
 
   @Override
@@ -111,15 +176,15 @@ public final class CoordinatorProcess extends NodeProcess {
     archives.clear();
   }
 
-  private EventLoop createLoop(int laneIndex, ArchiveStore store) {
+  private EventLoop createLoop(int laneIndex, ArchiveStore store, @Nullable ConfigHost config) {
     Address address = Address.ofCoordinator(getIndex(), laneIndex);
     ClusterShape shape = cluster.getShape();
     MemoryLog log = openLog("log-" + laneIndex);
     CoordinatorLane lane =
         new CoordinatorLane(
             address,
-            cluster.getTopology(),
-            cluster.getPolicy(),
+            config == null ? cluster.getTopology() : config.getTopology(),
+            config == null ? cluster.getPolicy() : config.store.getPolicy(),
             new ShardSettings(shape.lockTtlMs(), RING_SIZE, shape.consensus()),
             cluster.getNetwork().createLink(address),
             log,
@@ -132,7 +197,8 @@ public final class CoordinatorProcess extends NodeProcess {
                     .recordClockReading(getClock().getNowNs() / Scheduler.MILLISECOND_NS),
             getClock().getNowNs());
     lanes.add(lane);
-    return new EventLoop(this, address, lane, log::startSync);
+    return new EventLoop(
+        this, address, config == null ? lane : config.divertMessages(lane), log::startSync);
   }
 
   private ArchiveStore openStore() {

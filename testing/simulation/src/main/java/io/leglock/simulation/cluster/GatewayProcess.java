@@ -5,14 +5,17 @@ import io.leglock.client.ClientSettings;
 import io.leglock.gateway.binary.GatewayActor;
 import io.leglock.gateway.stream.BinaryFeedService;
 import io.leglock.gateway.stream.FeedHub;
+import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.Endpoint;
+import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.FeedPush;
+import io.leglock.runtime.control.ConfigActor;
 import io.leglock.simulation.runtime.EventLoop;
 import io.leglock.simulation.runtime.SimulatedProcess;
 import io.leglock.simulation.runtime.Violation;
@@ -24,12 +27,14 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A production {@link GatewayActor}. Without its config lease, it misses every config change. */
-public final class GatewayProcess extends SimulatedProcess {
+public final class GatewayProcess extends SimulatedProcess implements ConfigHost.Consumers {
   /** Above the index of any node. */
   private static final int FIRST_ADDRESS_INDEX = 1_000;
 
   /** As in production, the feed has a client on a thread of its own. */
   private static final int FEED_LOOP = 1;
+
+  private static final int CONFIG_LOOP = 2;
 
   private final Cluster cluster;
   private final Address address;
@@ -61,8 +66,11 @@ public final class GatewayProcess extends SimulatedProcess {
     return Address.ofCoordinator(address.index(), FEED_LOOP);
   }
 
-  /** Ends the lease, or renews it with the current config. */
+  /** Ends the lease, or renews it with the current config, unless a config actor does that. */
   public void setLeased(boolean isLeased) {
+    if (cluster.getConfigOperator() != null) {
+      return;
+    }
     hasLease = isLeased;
     reloadConfig();
     runOnActor(
@@ -84,11 +92,16 @@ public final class GatewayProcess extends SimulatedProcess {
     hasLease = true;
     isActorLeased = true;
     Network link = cluster.getNetwork().createLink(address, GatewayProcess::toAddress);
+    ConfigOperator operator = cluster.getConfigOperator();
+    ConfigHost config =
+        operator == null
+            ? null
+            : operator.startHost(this, null, stored -> {}, task -> submitTask(CONFIG_LOOP, task));
     actor =
         new GatewayActor(
             ClusterShape.GATEWAY_TOKEN,
-            cluster.getTopology(),
-            cluster.getPolicy(),
+            config == null ? cluster.getTopology() : config.getTopology(),
+            config == null ? cluster.getPolicy() : config.store.getPolicy(),
             link,
             topology -> {},
             new Random(context.random().nextLong()),
@@ -108,9 +121,33 @@ public final class GatewayProcess extends SimulatedProcess {
           link.send(client, message);
         };
     actor.addService(new BinaryFeedService(hub, feedLink, () -> submitTask(0, nowNs -> {})));
+    EventLoop feedLoop = new EventLoop(this, getFeedAddress(), feedClient, () -> null);
+    if (config == null) {
+      return List.of(new EventLoop(this, address, actor, () -> null), feedLoop);
+    }
+    actor.setPolicyExpiry(0);
+    ConfigActor configActor =
+        new ConfigActor(
+            Address.ofClient(0),
+            ClusterShape.GATEWAY_TOKEN,
+            config.store,
+            link,
+            new Random(context.random().nextLong()),
+            context.metrics());
     return List.of(
-        new EventLoop(this, address, actor, () -> null),
-        new EventLoop(this, getFeedAddress(), feedClient, () -> null));
+        new EventLoop(this, address, config.divertMessages(actor), () -> null),
+        feedLoop,
+        config.createLoop(address, configActor, () -> null, this));
+  }
+
+  @Override
+  public void applyConfig(Topology topology, AccessPolicy policy) {
+    runOnActor(running -> running.updateConfiguration(topology, policy));
+  }
+
+  @Override
+  public void extendLease(long expiryNs) {
+    runOnActor(running -> running.setPolicyExpiry(expiryNs));
   }
 
   private void checkFeedMessage(Message message) {

@@ -1,6 +1,7 @@
 package io.leglock.simulation.cluster;
 
 import io.leglock.protocol.group.NameFormat;
+import io.leglock.runtime.control.ConfigRecord;
 import io.leglock.simulation.runtime.EventLoop;
 import io.leglock.simulation.runtime.SeededRandom;
 import io.leglock.simulation.runtime.SimulatedExecutor;
@@ -16,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A coordinator or venue process, with its disk and a backup of it. */
 public abstract class NodeProcess extends SimulatedProcess {
@@ -31,6 +33,8 @@ public abstract class NodeProcess extends SimulatedProcess {
 
   private MemoryDisk disk = new MemoryDisk();
   private MemoryDisk backup = new MemoryDisk();
+  private @Nullable ConfigRecord storedConfig;
+  private @Nullable ConfigRecord backupConfig;
 
   NodeProcess(Cluster cluster, NameFormat nameFormat, int index) {
     super(cluster.getContext(), nameFormat.format(index));
@@ -49,15 +53,18 @@ public abstract class NodeProcess extends SimulatedProcess {
   /** Keeps a copy of what is durable now. Before the first call, the backup is an empty disk. */
   public final void takeBackup() {
     backup = disk.copySynced();
+    backupConfig = storedConfig;
   }
 
   public final void discardBackup() {
     backup = new MemoryDisk();
+    backupConfig = null;
   }
 
   /** Replaces the disk of this stopped process with its backup. */
   public void restoreBackup() {
     disk = backup.copySynced();
+    storedConfig = backupConfig;
   }
 
   public final void setDiskFull(boolean isDiskFull) {
@@ -72,6 +79,20 @@ public abstract class NodeProcess extends SimulatedProcess {
 
   /** Creates the actors from what is on disk, in lane order. */
   abstract List<EventLoop> openActors();
+
+  /**
+   * Returns null in a run without config actors. The config actor's loop gets {@code loopIndex}.
+   */
+  final @Nullable ConfigHost startConfigHost(int loopIndex) {
+    ConfigOperator operator = cluster.getConfigOperator();
+    return operator == null
+        ? null
+        : operator.startHost(
+            this,
+            storedConfig,
+            stored -> storedConfig = stored,
+            task -> submitTask(loopIndex, task));
+  }
 
   final Path getPath(String relativePath) {
     return disk.getRoot().resolve(relativePath);

@@ -3,9 +3,12 @@ package io.leglock.simulation.cluster;
 import io.leglock.participant.ParticipantSettings;
 import io.leglock.participant.ledger.LedgerEvent;
 import io.leglock.participant.ledger.LedgerReader;
+import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.runtime.config.VenueConfig;
+import io.leglock.runtime.control.ConfigActor;
 import io.leglock.simulation.runtime.DiskFiles;
 import io.leglock.simulation.runtime.EventLoop;
 import io.leglock.simulation.runtime.Scheduler;
@@ -27,7 +30,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A production {@link SimulatedVenue}, whose ledger is checked as it becomes durable. */
-public final class VenueProcess extends NodeProcess {
+public final class VenueProcess extends NodeProcess implements ConfigHost.Consumers {
   /** No injected latency or clock error, and enough liquidity for every group. */
   public static final VenueSettings HEALTHY_SETTINGS =
       VenueSettings.DEFAULT
@@ -115,13 +118,14 @@ public final class VenueProcess extends NodeProcess {
   @Override
   List<EventLoop> openActors() {
     Address address = Address.ofVenue(getIndex());
+    ConfigHost config = startConfigHost(/* loopIndex= */ 1);
     MemoryLog log = openLog(LEDGER_DIRECTORY);
     // Each start writes a checkpoint first, so a new reader needs none of the earlier records.
     log.setDurableRecordListener(new LedgerReader(this::onDurableEvent)::readRecord);
     venue =
         new SimulatedVenue(
             getIndex(),
-            cluster.getTopology(),
+            config == null ? cluster.getTopology() : config.getTopology(),
             getDistantSettings(),
             participantSettings,
             cluster.getNetwork().createLink(address),
@@ -130,7 +134,31 @@ public final class VenueProcess extends NodeProcess {
             context.metrics(),
             () -> context.scheduler().getNowNs() / Scheduler.MICROSECOND_NS,
             getClock().getNowNs());
-    return List.of(new EventLoop(this, address, venue, log::startSync));
+    if (config == null) {
+      return List.of(new EventLoop(this, address, venue, log::startSync));
+    }
+    venue.getEngine().setConfigExpiry(0);
+    ConfigActor actor =
+        new ConfigActor(
+            address,
+            "",
+            config.store,
+            cluster.getNetwork().createLink(address),
+            new Random(context.random().nextLong()),
+            context.metrics());
+    return List.of(
+        new EventLoop(this, address, config.divertMessages(venue), log::startSync),
+        config.createLoop(address, actor, () -> null, this));
+  }
+
+  @Override
+  public void applyConfig(Topology topology, AccessPolicy policy) {
+    submitToVenue(running -> running.getEngine().updateTopology(topology));
+  }
+
+  @Override
+  public void extendLease(long expiryNs) {
+    submitToVenue(running -> running.getEngine().setConfigExpiry(expiryNs));
   }
 
   @Override

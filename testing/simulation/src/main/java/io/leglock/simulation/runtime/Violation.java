@@ -15,6 +15,7 @@ public final class Violation extends RuntimeException {
     REFUSAL,
     START_DEADLINE,
     REVOCATION,
+    CONFIG,
     STREAM,
     TERMINATION,
     RECOVERY,
