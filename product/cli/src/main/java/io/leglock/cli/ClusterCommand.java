@@ -53,7 +53,9 @@ final class ClusterCommand {
       throws IOException {
     List<Host> hosts = HostList.readFile(hostFile);
     int hostCount = countHosts(hosts, Host.Role.COORDINATOR);
-    ClusterSpec spec = size.createSpecForHosts(hostCount, countHosts(hosts, Host.Role.GATEWAY));
+    ClusterSpec spec =
+        size.createSpecForHosts(
+            hostCount, countHosts(hosts, Host.Role.SPARE), countHosts(hosts, Host.Role.GATEWAY));
     ClusterDirectory directory = cluster.getDirectory();
     ClusterConfig config = Provisioner.provisionHosts(directory, spec, hosts, basePort);
     hosts.forEach(host -> HostBundles.writeBundle(directory, config, host));
@@ -246,10 +248,12 @@ final class ClusterCommand {
   }
 
   private static String describeSize(ClusterConfig config) {
+    int spareCount = config.listSpares().size();
     int gatewayCount = config.toTopology().gateways().size();
-    return "%d coordinator nodes, %s%d shards and %d venues"
+    return "%d coordinator nodes, %s%s%d shards and %d venues"
         .formatted(
-            config.listSeeds().size(),
+            config.listSeeds().size() - spareCount,
+            spareCount == 0 ? "" : spareCount + " spares, ",
             gatewayCount == 0 ? "" : gatewayCount + " gateways, ",
             config.shards().size(),
             config.venues().size());

@@ -31,6 +31,13 @@ final class ClusterSizeOptions {
   private @Nullable Integer nodeCount;
 
   @Option(
+      names = "--spares",
+      paramLabel = "N",
+      description =
+          "Further nodes, each of which replaces a silent one (default: 0, or one per spare host).")
+  private @Nullable Integer spareCount;
+
+  @Option(
       names = "--gateways",
       paramLabel = "N",
       description =
@@ -88,7 +95,8 @@ final class ClusterSizeOptions {
   }
 
   /** Defaults to the layout that commits most at peak; see journal/packet-rate.md. */
-  ClusterSpec createSpecForHosts(int coordinatorHostCount, int gatewayHostCount) {
+  ClusterSpec createSpecForHosts(
+      int coordinatorHostCount, int spareHostCount, int gatewayHostCount) {
     int defaultNodeCount = Math.max(ClusterSpec.DEFAULT_NODE_COUNT, coordinatorHostCount);
     ClusterSpec spec =
         applyOptions(
@@ -99,6 +107,7 @@ final class ClusterSizeOptions {
                     Math.max(
                         HOST_LANE_COUNT, Objects.requireNonNullElse(nodeCount, defaultNodeCount))),
             coordinatorHostCount);
+    spec.setSpareCount(Objects.requireNonNullElse(spareCount, spareHostCount));
     return gatewayCount == null
         ? spec.setGatewayCount(Math.max(spec.getGatewayCount(), gatewayHostCount))
         : spec;
@@ -113,6 +122,7 @@ final class ClusterSizeOptions {
     }
     Optional.ofNullable(venueCount).ifPresent(spec::setVenueCount);
     Optional.ofNullable(nodeCount).ifPresent(spec::setNodeCount);
+    Optional.ofNullable(spareCount).ifPresent(spec::setSpareCount);
     Optional.ofNullable(gatewayCount).ifPresent(spec::setGatewayCount);
     Optional.ofNullable(shardCount).ifPresent(spec::setShardCount);
     Optional.ofNullable(replicaCount).ifPresent(spec::setReplicaCount);
@@ -159,7 +169,8 @@ final class ClusterSizeOptions {
       System.err.println(
           "The existing cluster keeps its markets: `leglock markets apply` changes them.");
     }
-    requireEqual("--nodes", nodeCount, config.coordinators().size());
+    requireEqual("--nodes", nodeCount, config.coordinators().size() - config.listSpares().size());
+    requireEqual("--spares", spareCount, config.listSpares().size());
     requireEqual("--gateways", gatewayCount, config.gateways().size());
     requireEqual("--shards", shardCount, config.shards().size());
     requireEqual("--replicas", replicaCount, config.shards().get(0).nodes().size());

@@ -2,6 +2,7 @@ package io.leglock.cli;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.operations.ClusterHealth;
+import io.leglock.operations.ConfigClient;
 import io.leglock.operations.LocalCluster;
 import io.leglock.operations.Polling;
 import io.leglock.operations.ProcessReport;
@@ -72,6 +73,7 @@ record ClusterStatus(
   record ProcessStatus(
       String name,
       String role,
+      boolean spare,
       @Nullable String venue,
       @Nullable Long pid,
       String httpUrl,
@@ -121,7 +123,16 @@ record ClusterStatus(
   }
 
   private static ClusterHealth fetchHealth(LocalCluster cluster) {
-    return cluster.getAdminClient().fetchHealth(cluster.getConfig().listProcesses());
+    ClusterConfig file = cluster.getConfig();
+    ClusterHealth health = cluster.getAdminClient().fetchHealth(file.listProcesses());
+    if (file.listSpares().isEmpty()
+        || health.reports().values().stream()
+            .allMatch(report -> report.configRevision() <= file.revision())) {
+      return health;
+    }
+    // A spare changes the placement without a command, which would have updated this directory.
+    return health.withConfig(
+        new ConfigClient(cluster.getDirectory(), Duration.ZERO, warning -> {}).fetchOrReadConfig());
   }
 
   private static ClusterStatus describeHealth(
@@ -132,7 +143,8 @@ record ClusterStatus(
         .reports()
         .forEach(
             (name, report) ->
-                processes.add(describeProcess(cluster, config.getProcess(name), report, health)));
+                processes.add(
+                    describeProcess(cluster, health.config().getProcess(name), report, health)));
     Map<String, NodeStatus> statuses = new LinkedHashMap<>();
     health
         .reports()
@@ -282,7 +294,8 @@ record ClusterStatus(
         + "  "
         + process.endpoint()
         + "  "
-        + Objects.toString(process.fixPort(), "-");
+        + Objects.toString(process.fixPort(), "-")
+        + (process.spare() ? "  spare" : "");
   }
 
   private static String formatRow(
@@ -296,6 +309,7 @@ record ClusterStatus(
     return new ProcessStatus(
         process.name(),
         process.getRole(),
+        process.spare(),
         process.isVenue() ? cluster.getConfig().getDisplayName(process) : null,
         pid.isPresent() ? pid.getAsLong() : null,
         cluster.getConfig().getHttpUrl(process),

@@ -21,10 +21,20 @@ final class NodeCommand {
               names = "--no-wait",
               description =
                   "Only write its config and credentials. Run `node rebalance` or `node drain` once it runs.")
-          boolean noWait) {
-    ProcessConfig node = registerNode(options, host);
-    if (!noWait) {
-      NewProcessOptions.awaitStart(options, node);
+          boolean noWait,
+      @Option(
+              names = "--spare",
+              description = "Move no replica to it until another node is silent.")
+          boolean isSpare) {
+    ProcessConfig node =
+        isSpare
+            ? host.registerProcess(options.getDirectory(), options.createOperator()::registerSpare)
+            : registerNode(options, host);
+    if (noWait) {
+      return;
+    }
+    NewProcessOptions.awaitStart(options, node);
+    if (!isSpare) {
       options.createOperator().rebalanceOntoNode(node.name());
       System.err.println(REBALANCED_MESSAGE);
     }

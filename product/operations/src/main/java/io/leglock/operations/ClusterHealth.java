@@ -59,6 +59,11 @@ public record ClusterHealth(
         .anyMatch(venue -> venue.name().equals(name) && venue.state() == ClosedVenue.State.CLOSED);
   }
 
+  /** Assesses the same reports against the placement of {@code current}. */
+  public ClusterHealth withConfig(ClusterConfig current) {
+    return assessReports(current, reports);
+  }
+
   public boolean isVoter(String name) {
     return shards.stream().anyMatch(shard -> shard.votingNodes().contains(name));
   }
@@ -72,10 +77,12 @@ public record ClusterHealth(
     }
     for (ProcessConfig process : config.listProcesses()) {
       ProcessReport report = reports.get(process.name());
+      // A node that a spare has replaced is a spare itself, and may be gone for good.
       if (!process.drained()
           && report != null
           && report.waitReason() != null
-          && !isClosed(process.name())) {
+          && !isClosed(process.name())
+          && (!process.spare() || report.reachable())) {
         return process.name() + ": " + report.waitReason();
       }
     }

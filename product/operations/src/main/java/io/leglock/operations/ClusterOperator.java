@@ -37,8 +37,17 @@ public final class ClusterOperator {
 
   /** Adds a coordinator node with no replica to the config, and writes its credentials. */
   public ProcessConfig registerNode(Host host) {
+    return registerNode(host, /* isSpare= */ false);
+  }
+
+  /** Like {@link #registerNode}, for a node that gets replicas only when another is silent. */
+  public ProcessConfig registerSpare(Host host) {
+    return registerNode(host, /* isSpare= */ true);
+  }
+
+  private ProcessConfig registerNode(Host host, boolean isSpare) {
     List<ProcessConfig> nodes =
-        provisionProcess(current -> Provisioner.provisionNode(directory, current, host))
+        provisionProcess(current -> Provisioner.provisionNode(directory, current, host, isSpare))
             .coordinators();
     return nodes.get(nodes.size() - 1);
   }
@@ -137,12 +146,14 @@ public final class ClusterOperator {
             current -> {
               ClusterConfig next =
                   PlacementPlanner.planRebalance(
-                      current, listNodes.apply(current), isDown.and(name -> !name.equals(newNode)));
+                      current,
+                      activateNeededSpares(current, listNodes.apply(current), isDown),
+                      isDown.and(name -> !name.equals(newNode)));
               requireReachableTargets(current, next, isDown);
               return next;
             });
     for (ProcessConfig node : committed.coordinators()) {
-      if (!node.drained() && isDown.test(node.name())) {
+      if (!node.drained() && !node.spare() && isDown.test(node.name())) {
         progress.accept(
             "Warning: %s is down, and gets no new replica: drain it, or start it and run `leglock node rebalance`."
                 .formatted(node.name()));
@@ -150,6 +161,20 @@ public final class ClusterOperator {
     }
     awaitShards(ShardHealth.State.DEGRADED);
     configClient.awaitFinishedMoves();
+  }
+
+  /** Returns {@code nodes} with as many running spares in service as the replica counts need. */
+  static List<ProcessConfig> activateNeededSpares(
+      ClusterConfig config, List<ProcessConfig> nodes, Predicate<String> isDown) {
+    long missingCount =
+        config.shards().stream().mapToInt(shard -> shard.nodes().size()).max().orElseThrow()
+            - nodes.stream().filter(node -> !node.drained() && !node.spare()).count();
+    List<ProcessConfig> result = new ArrayList<>(nodes);
+    nodes.stream()
+        .filter(node -> node.spare() && !node.drained() && !isDown.test(node.name()))
+        .limit(Math.max(0, missingCount))
+        .forEach(spare -> result.set(spare.getIndex(), spare.withSpare(false)));
+    return result;
   }
 
   private static void requireReachableTargets(

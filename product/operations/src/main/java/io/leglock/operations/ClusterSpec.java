@@ -19,6 +19,7 @@ public final class ClusterSpec {
 
   int venueCount = 4;
   int nodeCount = DEFAULT_NODE_COUNT;
+  int spareCount;
   int gatewayCount;
   int laneCount = 2;
   int lockTtlMs = 50;
@@ -43,6 +44,13 @@ public final class ClusterSpec {
   public ClusterSpec setNodeCount(int count) {
     requireRange("node count", count, 1, ClusterConfig.MAX_PROCESS_COUNT);
     nodeCount = count;
+    return this;
+  }
+
+  /** Sets the number of further coordinator nodes, which wait to replace a silent one. */
+  public ClusterSpec setSpareCount(int count) {
+    requireRange("spare count", count, 0, ClusterConfig.MAX_PROCESS_COUNT);
+    spareCount = count;
     return this;
   }
 

@@ -18,6 +18,7 @@ public record Host(String name, @Nullable String zone, Set<Role> roles, int venu
   /** What a host runs. */
   public enum Role {
     COORDINATOR,
+    SPARE,
     VENUE,
     GATEWAY,
     /** Gets the config and the CA certificate. */

@@ -71,7 +71,7 @@ public final class HostList {
       throw new IllegalArgumentException(
           "\""
               + field
-              + "\" is invalid: expected coordinator, venue, gateway, client, operator, zone=ZONE or venues=COUNT",
+              + "\" is invalid: expected coordinator, spare, venue, gateway, client, operator, zone=ZONE or venues=COUNT",
           e);
     }
   }

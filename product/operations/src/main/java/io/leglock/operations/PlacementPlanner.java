@@ -40,7 +40,7 @@ final class PlacementPlanner {
     this.laneCount = laneCount;
     activeNodes =
         IntStream.range(0, nodes.size())
-            .filter(node -> !nodes.get(node).drained())
+            .filter(node -> !nodes.get(node).drained() && !nodes.get(node).spare())
             .boxed()
             .toList();
     replicas = new Load();
@@ -103,7 +103,7 @@ final class PlacementPlanner {
   private void fillMembership(int shard, int replicaCount) {
     if (replicaCount > activeNodes.size()) {
       throw new IllegalArgumentException(
-          "replica count %d exceeds the %d coordinator nodes that are not drained"
+          "replica count %d exceeds the %d coordinator nodes that are neither drained nor spares"
               .formatted(replicaCount, activeNodes.size()));
     }
     List<Integer> members = memberships.get(shard);
@@ -166,15 +166,10 @@ final class PlacementPlanner {
         .orElseThrow();
   }
 
-  /** Scores shared failure domains. One shared host outweighs any number of shared zones. */
   private int computeConflict(int node, List<Integer> others) {
-    ProcessConfig candidate = nodes.get(node);
     int conflict = 0;
     for (int other : others) {
-      conflict +=
-          candidate.host().equals(nodes.get(other).host()) ? ShardConfig.MAX_REPLICA_COUNT : 0;
-      conflict +=
-          candidate.zone() != null && candidate.zone().equals(nodes.get(other).zone()) ? 1 : 0;
+      conflict += nodes.get(node).computeConflict(nodes.get(other));
     }
     return conflict;
   }

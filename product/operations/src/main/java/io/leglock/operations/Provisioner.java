@@ -31,7 +31,9 @@ public final class Provisioner {
   /** Provisions a cluster on free loopback ports. */
   public static ClusterConfig provisionLocal(ClusterDirectory directory, ClusterSpec spec) {
     int portCount =
-        spec.nodeCount * (spec.laneCount + 2) + spec.venueCount * 2 + spec.gatewayCount * 3;
+        (spec.nodeCount + spec.spareCount) * (spec.laneCount + 2)
+            + spec.venueCount * 2
+            + spec.gatewayCount * 3;
     return provisionHosts(
         directory, spec, List.of(Host.LOOPBACK), PortAllocator.findFreePorts(portCount, Set.of()));
   }
@@ -51,12 +53,16 @@ public final class Provisioner {
       String name = NameFormat.COORDINATOR.format(nodes.size());
       nodes.add(createServer(name, host, ports, spec.laneCount, spec.fix));
     }
+    for (Host host : assignEvenly(hosts, selectRole(hosts, Host.Role.SPARE), spec.spareCount)) {
+      String name = NameFormat.COORDINATOR.format(nodes.size());
+      nodes.add(createServer(name, host, ports, spec.laneCount, spec.fix).withSpare(true));
+    }
     List<ProcessConfig> venues = new ArrayList<>();
     for (Host host : assignVenues(hosts, spec.venueCount)) {
       venues.add(createVenue(venues.size(), host, ports, spec.getVenueConfig(venues.size())));
     }
     List<ProcessConfig> gateways = new ArrayList<>();
-    for (Host host : assignEvenly(hosts, selectGatewayRole(hosts), spec.gatewayCount)) {
+    for (Host host : assignEvenly(hosts, selectRole(hosts, Host.Role.GATEWAY), spec.gatewayCount)) {
       gateways.add(
           createServer(NameFormat.GATEWAY.format(gateways.size()), host, ports, 1, spec.fix));
     }
@@ -79,6 +85,7 @@ public final class Provisioner {
             ClusterConfig.FIRST_REVISION,
             spec.laneCount,
             spec.lockTtlMs,
+            /* spareTimeoutSeconds= */ null,
             spec.symbolCount,
             spec.accountCount,
             spec.faultControl,
@@ -170,10 +177,12 @@ public final class Provisioner {
   }
 
   /** Writes the credentials of a new node, and returns the revision that includes it. */
-  static ClusterConfig provisionNode(ClusterDirectory directory, ClusterConfig config, Host host) {
+  static ClusterConfig provisionNode(
+      ClusterDirectory directory, ClusterConfig config, Host host, boolean isSpare) {
     List<ProcessConfig> nodes = new ArrayList<>(config.coordinators());
     String name = NameFormat.COORDINATOR.format(nodes.size());
-    ProcessConfig node = createAdditionalServer(config, name, host, config.laneCount());
+    ProcessConfig node =
+        createAdditionalServer(config, name, host, config.laneCount()).withSpare(isSpare);
     nodes.add(node);
     return issueCredentials(directory, config, node).withPlacement(nodes, config.shards());
   }
@@ -278,10 +287,10 @@ public final class Provisioner {
         name, host.name(), port, port + 1, 0, host.zone(), false, null, overrides);
   }
 
-  /** In a list with no gateway host, the gateways share the coordinator hosts. */
-  private static Host.Role selectGatewayRole(List<Host> hosts) {
-    return hosts.stream().anyMatch(host -> host.roles().contains(Host.Role.GATEWAY))
-        ? Host.Role.GATEWAY
+  /** In a list with no host of {@code role}, its processes share the coordinator hosts. */
+  private static Host.Role selectRole(List<Host> hosts, Host.Role role) {
+    return hosts.stream().anyMatch(host -> host.roles().contains(role))
+        ? role
         : Host.Role.COORDINATOR;
   }
 

@@ -128,6 +128,7 @@ class PlacementPlannerTest {
         1,
         2,
         50,
+        null,
         1,
         1,
         false,

@@ -1,6 +1,5 @@
 package io.leglock.cli;
 
-import io.leglock.runtime.control.RecordFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.operations.AdminClient;
@@ -12,6 +11,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ShardConfig;
+import io.leglock.runtime.control.RecordFile;
 import io.leglock.runtime.fault.FaultRequest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -191,8 +191,8 @@ class ConfigEndToEndTest {
     assertThat(submitUntilAnswered("C1", serviceToken)).isEqualTo(401);
 
     // Only cluster.yaml remains, of which one host has an old copy.
-hosts.forEach(CliCluster::close);
-byte[] hostCopy = Files.readAllBytes(RecordFile.ofHost(operator.directory).path());
+    hosts.forEach(CliCluster::close);
+    byte[] hostCopy = Files.readAllBytes(RecordFile.ofHost(operator.directory).path());
     try (Stream<Path> paths = Files.walk(root)) {
       paths
           .filter(path -> path.toString().matches(".*/config(-log|-stamp|\\.committed)?"))
@@ -201,15 +201,17 @@ byte[] hostCopy = Files.readAllBytes(RecordFile.ofHost(operator.directory).path(
     }
     hosts.get(1).directory.writeConfig(new ClusterDirectory(getBundlePath(1)).readConfig());
     IntStream.rangeClosed(1, VENUE_HOST).forEach(ConfigEndToEndTest::startHost);
-Polling.waitUntilClear(CliCluster.TIMEOUT, () -> {
-  String body = operator.sendRequest("C1", null, "/ready", null).body().toString();
-  return body.contains("the config was rolled back: the log of shard") ? null : body;
-});
+    Polling.waitUntilClear(
+        CliCluster.TIMEOUT,
+        () -> {
+          String body = operator.sendRequest("C1", null, "/ready", null).body().toString();
+          return body.contains("the config was rolled back: the log of shard") ? null : body;
+        });
 
-hosts.get(2).close();
-Files.write(RecordFile.ofHost(hosts.get(2).directory).path(), hostCopy);
-startHost(2);
-assertThat(submitUntilAnswered("C1", serviceToken)).isEqualTo(401);
+    hosts.get(2).close();
+    Files.write(RecordFile.ofHost(hosts.get(2).directory).path(), hostCopy);
+    startHost(2);
+    assertThat(submitUntilAnswered("C1", serviceToken)).isEqualTo(401);
     assertThat(submitUntilAnswered("C1", token)).isEqualTo(200);
   }
 

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterVersion see {@link ClusterVersions}; absent in a config of a release before 0.5.0
  * @param clusterId stamps the data directories, so that no other cluster opens them
  * @param revision grows with each change, so that an old copy never replaces a newer one
+ * @param spareTimeoutSeconds how long a node is silent before a spare replaces it; 60 if absent
  * @param faultControl whether processes accept injected faults from the holder of an admin token
  * @param tls whether every link uses TLS; if absent, it does unless all hosts are loopback
  * @param schedules one entry for each venue that is not always open
@@ -47,6 +48,7 @@ public record ClusterConfig(
     long revision,
     int laneCount,
     int lockTtlMs,
+    @Nullable Integer spareTimeoutSeconds,
     int symbolCount,
     int accountCount,
     boolean faultControl,
@@ -64,6 +66,7 @@ public record ClusterConfig(
   public static final int MAX_PROCESS_COUNT = 4_096;
   public static final int MAX_SHARD_COUNT = 4_096;
   public static final int MAX_LANE_COUNT = 64;
+  private static final int DEFAULT_SPARE_TIMEOUT_SECONDS = 60;
   private static final int MAX_ACCOUNT_COUNT = 1_000_000;
   private static final int MAX_BYTES = 4 << 20;
 
@@ -84,6 +87,9 @@ public record ClusterConfig(
     requireRange("revision", revision, FIRST_REVISION, Long.MAX_VALUE);
     requireRange("laneCount", laneCount, 1, MAX_LANE_COUNT);
     requireRange("lockTtlMs", lockTtlMs, Reserve.MIN_TTL_MS, Reserve.MAX_TTL_MS);
+    if (spareTimeoutSeconds != null) {
+      requireRange("spareTimeoutSeconds", spareTimeoutSeconds, 5, 86_400);
+    }
     requireRange("symbolCount", symbolCount, markets == null ? 1 : 0, 1_000_000);
     requireRange("accountCount", accountCount, markets == null ? 1 : 0, MAX_ACCOUNT_COUNT);
     validateNames("coordinators", coordinators, NameFormat.COORDINATOR, 1);
@@ -188,6 +194,15 @@ public record ClusterConfig(
   /** Returns {@code clusterVersion}, or 0 if it is absent. */
   public int getClusterVersionOrZero() {
     return Objects.requireNonNullElse(clusterVersion, 0);
+  }
+
+  public int getSpareTimeoutSecondsOrDefault() {
+    return Objects.requireNonNullElse(spareTimeoutSeconds, DEFAULT_SPARE_TIMEOUT_SECONDS);
+  }
+
+  /** Returns the spares that are not drained. */
+  public List<ProcessConfig> listSpares() {
+    return coordinators.stream().filter(node -> node.spare() && !node.drained()).toList();
   }
 
   /** Throws if this config is too large to be committed. */
@@ -305,6 +320,7 @@ public record ClusterConfig(
           copy.venues = venues.stream().limit(source.venues.size()).toList();
           copy.gateways = gateways.size() == source.gateways.size() ? gateways : source.gateways;
           copy.shards = source.shards;
+          copy.spareTimeoutSeconds = source.spareTimeoutSeconds;
           copy.tokens = source.tokens;
           copy.limits = source.limits;
           copy.schedules = source.schedules;
@@ -430,6 +446,13 @@ public record ClusterConfig(
         if (!names.contains(name)) {
           throw new IllegalArgumentException(
               "shards[%d] names the node \"%s\", which is not in coordinators"
+                  .formatted(index, name));
+        }
+      }
+      for (String name : shard.nodes()) {
+        if (coordinators.get(NameFormat.COORDINATOR.parse(name)).spare()) {
+          throw new IllegalArgumentException(
+              "shards[%d].nodes has %s, which has spare: true: expected a spare to have no replica"
                   .formatted(index, name));
         }
       }

@@ -9,6 +9,7 @@ final class ClusterConfigBuilder {
   private final ClusterConfig source;
   @Nullable Integer clusterVersion;
   long revision;
+  @Nullable Integer spareTimeoutSeconds;
   int symbolCount;
   int accountCount;
   List<ProcessConfig> coordinators;
@@ -24,6 +25,7 @@ final class ClusterConfigBuilder {
     this.source = source;
     clusterVersion = source.clusterVersion();
     revision = source.revision();
+    spareTimeoutSeconds = source.spareTimeoutSeconds();
     symbolCount = source.symbolCount();
     accountCount = source.accountCount();
     coordinators = source.coordinators();
@@ -44,6 +46,7 @@ final class ClusterConfigBuilder {
         revision,
         source.laneCount(),
         source.lockTtlMs(),
+        spareTimeoutSeconds,
         symbolCount,
         accountCount,
         source.faultControl(),

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param zone the failure domain of {@code host}
  * @param drained whether the placement keeps replicas off this coordinator node, or clients off
  *     this gateway
+ * @param spare whether this coordinator node has no replica, and takes over those of a silent node
  * @param dataDirectory overrides {@code data/NAME}; relative to the config file
  * @param settings the fields in which a venue differs from the default {@code VenueConfig}
  */
@@ -37,9 +38,34 @@ public record ProcessConfig(
     int fixPort,
     @Nullable String zone,
     boolean drained,
+    boolean spare,
     @Nullable String dataDirectory,
     Map<String, Object> settings) {
   public static final int MAX_PORT = 65_535;
+
+  /** Creates a process that is no spare. */
+  public ProcessConfig(
+      String name,
+      String host,
+      int port,
+      int httpPort,
+      int fixPort,
+      @Nullable String zone,
+      boolean drained,
+      @Nullable String dataDirectory,
+      Map<String, Object> settings) {
+    this(
+        name,
+        host,
+        port,
+        httpPort,
+        fixPort,
+        zone,
+        drained,
+        /* spare= */ false,
+        dataDirectory,
+        settings);
+  }
 
   public ProcessConfig {
     requirePresent("name", name);
@@ -47,6 +73,10 @@ public record ProcessConfig(
     requireRange("port", port, 1, MAX_PORT);
     requireRange("httpPort", httpPort, 1, MAX_PORT);
     requireRange("fixPort", fixPort, 0, MAX_PORT);
+    if (spare && getNameFormat(name) != NameFormat.COORDINATOR) {
+      throw new IllegalArgumentException(
+          "spare is true for " + name + ": expected only a coordinator node to be a spare");
+    }
     settings = Objects.requireNonNullElse(settings, Map.of());
     if (!settings.isEmpty()) {
       parseSettings(settings);
@@ -132,6 +162,7 @@ public record ProcessConfig(
         other.fixPort,
         zone,
         drained,
+        spare,
         dataDirectory,
         settings);
   }
@@ -139,6 +170,19 @@ public record ProcessConfig(
   public ProcessConfig markDrained() {
     return new ProcessConfig(
         name, host, port, httpPort, fixPort, zone, true, dataDirectory, settings);
+  }
+
+  public ProcessConfig withSpare(boolean isSpare) {
+    return new ProcessConfig(
+        name, host, port, httpPort, fixPort, zone, drained, isSpare, dataDirectory, settings);
+  }
+
+  /**
+   * Scores the failure domains shared with {@code other}. One host outweighs any number of zones.
+   */
+  public int computeConflict(ProcessConfig other) {
+    return (host.equals(other.host) ? ShardConfig.MAX_REPLICA_COUNT : 0)
+        + (zone != null && zone.equals(other.zone) ? 1 : 0);
   }
 
   /** Returns every port on which the process listens. */

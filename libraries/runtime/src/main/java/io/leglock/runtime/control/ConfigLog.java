@@ -30,6 +30,8 @@ final class ConfigLog {
   /** The group runs on the nodes of this shard, and moves with it. */
   static final int HOST_SHARD = 0;
 
+  private static final String SPARE_AUTHOR = "(spare)";
+
   private record UpdateKey(ConfigVersion version, boolean commitsFile) {}
 
   private record Update(UpdateKey key, ConfigRecord next, ConfigEntry entry) {}
@@ -167,21 +169,41 @@ final class ConfigLog {
     return leader.appendEntry(entry);
   }
 
+  /** Logs a result of {@link SparePlanner}, if this node leads and has no other change to log. */
+  void proposeReplacement(ClusterConfig next) {
+    ConfigStateMachine leader = findWritableLeader();
+    if (leader != null && store.findUneditedConfig().isEmpty()) {
+      ConfigRecord current = store.getRecord();
+      String description = ConfigDiff.describeChanges(current.config(), next, List.of());
+      ConfigRecord successor =
+          current.createSuccessor(next, SPARE_AUTHOR, description, clock.instant());
+      var unused = leader.appendEntry(ConfigEntry.of(successor).encodeBytes());
+    }
+  }
+
   CompletableFuture<List<ConfigChange>> listChanges(String token) {
     ConfigStateMachine leader = requireLeader();
     authorizeToken(token);
     return leader.confirmLeadership().thenApply(unused -> store.getRecord().history());
   }
 
-  private ConfigStateMachine requireLeader() {
-    Optional<String> rollbackReason = store.findRollbackReason();
+  private @Nullable ConfigStateMachine findWritableLeader() {
     ConfigStateMachine leader = machine;
-    if (rollbackReason.isEmpty() && leader != null && leader.isIdleLeader()) {
-      ConfigRecord logged = leader.findLastRecord();
-      if (isConfirmed() && logged != null && logged.toVersion().equals(store.getVersion())) {
-        return leader;
-      }
+    ConfigRecord logged = leader != null && leader.isIdleLeader() ? leader.findLastRecord() : null;
+    return logged != null
+            && logged.toVersion().equals(store.getVersion())
+            && isConfirmed()
+            && store.findRollbackReason().isEmpty()
+        ? leader
+        : null;
+  }
+
+  private ConfigStateMachine requireLeader() {
+    ConfigStateMachine leader = findWritableLeader();
+    if (leader != null) {
+      return leader;
     }
+    Optional<String> rollbackReason = store.findRollbackReason();
     if (rollbackReason.isPresent()) {
       throw new RequestFailedException(ErrorCode.NO_QUORUM, rollbackReason.get());
     }

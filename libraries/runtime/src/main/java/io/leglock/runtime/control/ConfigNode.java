@@ -33,6 +33,7 @@ final class ConfigNode {
   private final MoveTracker moveTracker;
   private final VenueReports venueReports;
   private final RecoveryAccess recoveryAccess;
+  private final SilenceDetector silenceDetector;
 
   /**
    * The polls that got no lease. They are answered again once there is one, which saves a retry.
@@ -60,6 +61,7 @@ final class ConfigNode {
     moveTracker = new MoveTracker(context);
     venueReports = new VenueReports(context, nowNs);
     recoveryAccess = new RecoveryAccess(context);
+    silenceDetector = new SilenceDetector(context);
     log = new ConfigLog(context, moveTracker, venueReports, durableLog, clock, nowNs);
   }
 
@@ -113,6 +115,7 @@ final class ConfigNode {
             leaseNs,
             venueReports.getVerifiedVenues(),
             moveTracker.getPlacedShards(),
+            silenceDetector.listSilentNodes(),
             store.getMoves().isFinished(),
             isDeparted,
             text);
@@ -124,6 +127,7 @@ final class ConfigNode {
     store.addEvidence(reply.evidence());
     shardVersions.recordVersion(node, reply.version());
     moveTracker.onReply(reply);
+    silenceDetector.onReply(node, reply);
     boolean isKnown = store.getRecord().containsVersion(reply.version());
     if (isKnown) {
       venueReports.addVenues(reply.verifiedVenues());
@@ -146,6 +150,10 @@ final class ConfigNode {
       waitingPollsBySender.clear();
     }
     store.setRecoveryExpiry(recoveryAccess.computeExpiryNs(lease.getExpiryNs(), nowNs));
+    if (silenceDetector.pollIfDue(nowNs) && store.isUncontested() && leaseNs > 0) {
+      SparePlanner.planReplacement(store.getRecord(), silenceDetector)
+          .ifPresent(log::proposeReplacement);
+    }
     long deadlineNs = log.poll(nowNs);
     if (!isPlacementConfirmed && store.isUncontested()) {
       isPlacementConfirmed = true;

@@ -23,6 +23,7 @@ record ConfigPoll(
    * @param leaseNs what remains of the node's {@link ConfigLease} on {@code version}
    * @param verifiedVenues see {@link VenueReports}
    * @param placedShards see {@link MoveTracker}
+   * @param silentNodes see {@link SilenceDetector}
    * @param isReceiverDeparted whether the receiver is a departed node, which gets no text
    * @param text a {@link ConfigRecord}, or empty if none was requested
    */
@@ -35,6 +36,7 @@ record ConfigPoll(
       long leaseNs,
       BitSet verifiedVenues,
       BitSet placedShards,
+      BitSet silentNodes,
       boolean areMovesFinished,
       boolean isReceiverDeparted,
       String text)
@@ -49,6 +51,7 @@ record ConfigPoll(
           .writeLong(leaseNs)
           .writeBytes(verifiedVenues.toByteArray())
           .writeBytes(placedShards.toByteArray())
+          .writeBytes(silentNodes.toByteArray())
           .writeBoolean(areMovesFinished)
           .writeBoolean(isReceiverDeparted)
           .writeString(text);
@@ -62,6 +65,7 @@ record ConfigPoll(
           in.readInt(),
           ConfigEvidence.decode(in),
           in.readLong(),
+          BitSet.valueOf(in.readBytes()),
           BitSet.valueOf(in.readBytes()),
           BitSet.valueOf(in.readBytes()),
           in.readBoolean(),

@@ -33,6 +33,7 @@ public final class FixedConfigSource {
                     ConfigLease.DURATION.toNanos(),
                     new BitSet(),
                     new BitSet(),
+                    new BitSet(),
                     /* areMovesFinished= */ true,
                     /* isReceiverDeparted= */ false,
                     text);

@@ -1,7 +1,5 @@
 package io.leglock.runtime.control;
 
-import io.leglock.runtime.config.ShardConfig;
-import io.leglock.storage.log.MemoryLog;
 import static io.leglock.runtime.TestConfigs.parseConfig;
 import static io.leglock.runtime.control.SimulatedConfigCluster.ADMIN_TOKEN;
 import static io.leglock.runtime.control.SimulatedConfigCluster.COORDINATOR_COUNT;
@@ -18,9 +16,11 @@ import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.runtime.TestConfigs;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.LimitConfig;
+import io.leglock.runtime.config.ShardConfig;
 import io.leglock.runtime.config.YamlFiles;
 import io.leglock.runtime.control.SimulatedConfigCluster.Disk;
 import io.leglock.runtime.control.SimulatedConfigCluster.Node;
+import io.leglock.storage.log.MemoryLog;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -202,34 +202,36 @@ class ConfigReplicationTest {
   }
 
   @Test
-void importsTheNewestFileOfTheFirstReleaseAfterAnInitialNodeHasLeft() {
-  cluster.logsRevisions = false;
-  cluster.advanceTime(2_000);
-  cluster.commitChange(config -> {
-    List<ShardConfig> shards = new ArrayList<>(config.shards());
-    shards.set(0, new ShardConfig(shards.get(0).initialNodes(), List.of("C1", "C2", "C3")));
-    return config.withPlacement(config.coordinators(), shards);
-  });
-  cluster.advanceTime(3_000);
-  ClusterConfig newestFile = cluster.nodes[1].store.getConfig();
-  List<Disk> disks = new ArrayList<>();
-  for (Disk disk : cluster.copyDisks()) {
-    ClusterConfig file = disks.size() == 1 ? SEED_CONFIG : newestFile;
-    disks.add(new Disk(ConfigRecord.ofFile(file), new MemoryLog(), disk.shardLog()));
+  void importsTheNewestFileOfTheFirstReleaseAfterAnInitialNodeHasLeft() {
+    cluster.logsRevisions = false;
+    cluster.advanceTime(2_000);
+    cluster.commitChange(
+        config -> {
+          List<ShardConfig> shards = new ArrayList<>(config.shards());
+          shards.set(0, new ShardConfig(shards.get(0).initialNodes(), List.of("C1", "C2", "C3")));
+          return config.withPlacement(config.coordinators(), shards);
+        });
+    cluster.advanceTime(3_000);
+    ClusterConfig newestFile = cluster.nodes[1].store.getConfig();
+    List<Disk> disks = new ArrayList<>();
+    for (Disk disk : cluster.copyDisks()) {
+      ClusterConfig file = disks.size() == 1 ? SEED_CONFIG : newestFile;
+      disks.add(new Disk(ConfigRecord.ofFile(file), new MemoryLog(), disk.shardLog()));
+    }
+
+    cluster.logsRevisions = true;
+    cluster.sides[0] = 1;
+    cluster.startNodes(disks);
+    cluster.startVenue(Disk.ofFile(SEED_CONFIG.withoutPolicy()));
+    cluster.advanceTime(3_000);
+
+    assertThat(Arrays.copyOfRange(cluster.nodes, 1, COORDINATOR_COUNT))
+        .allMatch(node -> node.hasLease() && node.store.getConfig().equals(newestFile));
+    assertThat(cluster.getLoggedRevision()).isEqualTo(newestFile.revision());
   }
 
-  cluster.logsRevisions = true;
-  cluster.sides[0] = 1;
-  cluster.startNodes(disks);
-  cluster.startVenue(Disk.ofFile(SEED_CONFIG.withoutPolicy()));
-  cluster.advanceTime(3_000);
-
-  assertThat(Arrays.copyOfRange(cluster.nodes, 1, COORDINATOR_COUNT)).allMatch(node -> node.hasLease() && node.store.getConfig().equals(newestFile));
-  assertThat(cluster.getLoggedRevision()).isEqualTo(newestFile.revision());
-}
-
-@Test
-void recordsTheAuthorAndLogsNoRejectedChange() {
+  @Test
+  void recordsTheAuthorAndLogsNoRejectedChange() {
     cluster.advanceTime(2_000);
     assertRejected("wrong", this::incrementRevision, "not an admin token");
     assertRejected(ADMIN_TOKEN, config -> config.withRevision(4), "revision is 4: expected 6");

@@ -141,6 +141,9 @@ final class SimulatedConfigCluster {
   /** Only nodes with equal values reach each other. */
   int[] sides = new int[COORDINATOR_COUNT];
 
+  /** The pairs of nodes that do not reach each other, even on one side. */
+  final Set<Set<Integer>> cutLinks = new HashSet<>();
+
   /** The shards whose replicas ignore a new placement. */
   final Set<Integer> stalledShards = new HashSet<>();
 
@@ -153,9 +156,8 @@ final class SimulatedConfigCluster {
   boolean isVenueReachable = true;
   boolean dropsConfigMessages;
 
-/** False gives the shards the logs of a release before 0.5.0. */
-boolean logsRevisions = true;
-
+  /** False gives the shards the logs of a release before 0.5.0. */
+  boolean logsRevisions = true;
 
   /** What the nodes have sent to venues and clients. */
   final List<Message> externalMessages = new ArrayList<>();
@@ -231,7 +233,8 @@ boolean logsRevisions = true;
         inFlight.add(delivery);
       } else if (delivery.sender().role() == Address.Role.VENUE
           ? isVenueReachable
-          : sides[receiver] == sides[delivery.sender().index()]) {
+          : sides[receiver] == sides[delivery.sender().index()]
+              && !cutLinks.contains(new HashSet<>(List.of(receiver, delivery.sender().index())))) {
         nodes[receiver].receiveMessage(delivery.sender(), delivery.message());
       }
     }

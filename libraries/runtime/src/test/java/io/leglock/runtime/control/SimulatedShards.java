@@ -157,7 +157,9 @@ final class SimulatedShards implements NodeShards {
 
   @Override
   public void proposeConfig(int shard, LoggedConfig config) {
-    if (cluster.logsRevisions) { shards.get(shard).replica.propose(new Encoder().write(config).toByteArray()); }
+    if (cluster.logsRevisions) {
+      shards.get(shard).replica.propose(new Encoder().write(config).toByteArray());
+    }
   }
 
   @Override

@@ -24,11 +24,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -46,6 +48,7 @@ public final class ConfigOperator {
   private final ClusterConfig initialConfig;
   private final Map<SimulatedProcess, ConfigHost> hostsByProcess = new LinkedHashMap<>();
   private final Map<Long, String> hashesByRevision = new HashMap<>();
+  private final Set<ClusterConfig> proposedConfigs = new HashSet<>();
   private final long[] loggedRevisionsByShard;
   private ClusterConfig latestConfig;
   private long loggedRevision;
@@ -55,7 +58,8 @@ public final class ConfigOperator {
   ConfigOperator(Cluster cluster) {
     this.cluster = cluster;
     context = cluster.getContext();
-    initialConfig = createConfig(cluster.getShape(), cluster.getTopology());
+    ClusterConfig created = createConfig(cluster.getShape(), cluster.getTopology());
+    initialConfig = placeShards(created, created.shards()).withRevision(created.revision());
     latestConfig = initialConfig;
     loggedRevisionsByShard = new long[cluster.getShape().shardCount()];
     context.scheduler().repeatWhile(() -> true, () -> STEP_NS, this::sampleShardRevisions);
@@ -72,7 +76,7 @@ public final class ConfigOperator {
           shard,
           new ShardConfig(
               shards.get(shard).initialNodes(), formatNodes(shape.drawReplicaNodes(random))));
-      proposeChange(latestConfig.withPlacement(latestConfig.coordinators(), shards));
+      proposeChange(placeShards(latestConfig, shards));
     } else if (random.nextBoolean(0.3)) {
       proposeChange(latestConfig.withTokens(createTokens("replacement")));
     } else {
@@ -82,6 +86,10 @@ public final class ConfigOperator {
 
   public void proposeEmptyChange() {
     proposeChange(latestConfig.withRevision(latestConfig.revision() + 1));
+  }
+
+  public boolean hasSpare() {
+    return !latestConfig.listSpares().isEmpty();
   }
 
   public long getLatestRevision() {
@@ -149,6 +157,9 @@ public final class ConfigOperator {
     if (version.revision() > latestConfig.revision()) {
       latestConfig = store.getConfig();
       cluster.setTopology(toTopology(latestConfig));
+      if (!proposedConfigs.contains(latestConfig)) {
+        context.metrics().countEvent("config_spare_used");
+      }
       if (!latestConfig.tokens().equals(initialConfig.tokens())) {
         revocationRevision = Math.min(revocationRevision, version.revision());
       }
@@ -167,6 +178,7 @@ public final class ConfigOperator {
   }
 
   private void proposeChange(ClusterConfig next) {
+    proposedConfigs.add(next);
     for (CoordinatorProcess node : cluster.getCoordinators()) {
       if (node.isRunning()) {
         Objects.requireNonNull(hostsByProcess.get(node))
@@ -216,6 +228,18 @@ public final class ConfigOperator {
     hostsByProcess.forEach(this::checkLease);
   }
 
+  /** Makes each node without a replica a spare. */
+  private static ClusterConfig placeShards(ClusterConfig config, List<ShardConfig> shards) {
+    return config.withPlacement(
+        config.coordinators().stream()
+            .map(
+                node ->
+                    node.withSpare(
+                        shards.stream().noneMatch(shard -> shard.nodes().contains(node.name()))))
+            .toList(),
+        shards);
+  }
+
   private static ClusterConfig createConfig(ClusterShape shape, Topology topology) {
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("formatVersion", ClusterConfig.FORMAT_VERSION);
@@ -224,6 +248,7 @@ public final class ConfigOperator {
     fields.put("revision", topology.version());
     fields.put("laneCount", shape.laneCount());
     fields.put("lockTtlMs", shape.lockTtlMs());
+    fields.put("spareTimeoutSeconds", 5);
     fields.put("symbolCount", ClusterShape.SYMBOL_COUNT);
     fields.put("accountCount", ClusterShape.ACCOUNT_COUNT);
     fields.put("coordinators", createProcesses(NameFormat.COORDINATOR, shape.nodeCount()));

@@ -74,6 +74,11 @@ public final class ConfigFaults {
     long durationNs = random.nextLong(6 * SECOND_NS, 12 * SECOND_NS);
     long endNs = scheduler.getNowNs() + durationNs;
     BooleanSupplier isActive = () -> scheduler.getNowNs() < endNs;
+    if (operator.hasSpare() && random.nextBoolean()) {
+      // This outlasts the timeout after which a spare replaces the node.
+      faults.injectFault(
+          random.pickElement(List.of(FaultKind.CRASH, FaultKind.PAUSE)), pickNode(), durationNs);
+    }
     long meanFaultIntervalNs = random.nextLogUniform(400 * MILLISECOND_NS, 3 * SECOND_NS);
     scheduler.repeatWhile(
         isActive, () -> random.nextLong(2 * meanFaultIntervalNs), this::injectRandomFault);
