@@ -197,6 +197,7 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
   ShardStatus runMaintenance(boolean isWarmingUp) {
     state.getControls().timestampLastHalt(lane.getNowNs());
     configReader.publishRevision();
+    lane.getPaths().runMaintenance(index);
     updateColdStart();
     ShardStatus status =
         replica == null ? ShardStatus.ofOpening(index, lane.getNode()) : replica.getStatus();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.client.GroupStatus;
 import io.leglock.consensus.ConsensusSettings;
+import io.leglock.coordinator.session.VenueLink;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.simulation.cluster.Cluster;
@@ -93,8 +94,11 @@ class LeaderPathTest {
     if (peers != Peers.ONE_GATEWAY) {
       assertThat(getLeaderStatus().node()).isEqualTo(replicas.get(1).getIndex());
     }
+    boolean isVenueCut = peers == Peers.ONE_VENUE || peers == Peers.ALL_VENUES;
+    assertThat(getUnreachableShardCount()).isEqualTo(isVenueCut ? 1 : 0);
     healer.run();
     assertReturn();
+    assertThat(getUnreachableShardCount()).isZero();
   }
 
   @ParameterizedTest
@@ -263,6 +267,10 @@ class LeaderPathTest {
 
   private int countElections() {
     return getLeaderStatus().term() - initialTerm;
+  }
+
+  private long getUnreachableShardCount() {
+    return VenueLink.getUnreachableGauge(metrics, 1).get();
   }
 
   private long getEventCount(String event) {

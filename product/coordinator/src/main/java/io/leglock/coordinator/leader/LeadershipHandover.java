@@ -114,7 +114,7 @@ final class LeadershipHandover {
     int betterNode = findSuccessor(result.listBetterNodes(eligibleNodes));
     if (betterNode >= 0) {
       lane.getMetrics().countEvent("leadership_handover_for_paths");
-      survey.startHold();
+      survey.onHandover(betterNode);
       startHandover(betterNode);
     } else {
       startHandover(findSuccessor(candidates.stream().filter(result::isAcceptable).toList()));

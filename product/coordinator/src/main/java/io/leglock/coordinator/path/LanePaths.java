@@ -51,6 +51,10 @@ public final class LanePaths {
     return true;
   }
 
+  public void runMaintenance(int shard) {
+    getProber(shard).failedPaths.poll();
+  }
+
   public void onVenueDisconnect(int venue) {
     disconnectNsByVenue.put(venue, lane.getNowNs());
   }

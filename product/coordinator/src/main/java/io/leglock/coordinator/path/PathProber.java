@@ -23,6 +23,7 @@ final class PathProber {
   /** Runs after this replica has given up the leadership because of its paths. */
   final HoldTimer holdTimer = new HoldTimer();
 
+  final FailedVenuePaths failedPaths;
   private final int shard;
   private final LaneContext lane;
   private final Map<Address, RoundTrips> roundTripsByTarget = new LinkedHashMap<>();
@@ -33,6 +34,7 @@ final class PathProber {
   PathProber(int shard, LaneContext lane) {
     this.shard = shard;
     this.lane = lane;
+    failedPaths = new FailedVenuePaths(shard, lane);
   }
 
   /** Sends one round of probes, and returns the results of the earlier ones. */
@@ -64,6 +66,9 @@ final class PathProber {
   }
 
   void onEcho(Address sender, PathEcho echo) {
+    if (sender.role() == Address.Role.VENUE) {
+      failedPaths.setFailed(sender.index(), false);
+    }
     long roundTripNs = lane.getNowNs() - echo.sentNs();
     if (echo.sentNs() >= surveyStartNs && roundTripNs >= 0 && roundTripNs < MAX_ROUND_TRIP_NS) {
       int micros = (int) TimeUnit.NANOSECONDS.toMicros(roundTripNs);

@@ -12,6 +12,7 @@ import io.leglock.protocol.message.path.RoundTrips;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,8 +71,15 @@ public final class PathSurvey {
     traffic.countSubmission(group);
   }
 
-  /** Keeps the leadership from returning to this replica for a while. */
-  public void startHold() {
+  /** Reports what the last survey found, and keeps the leadership away from here for a while. */
+  public void onHandover(int successor) {
+    List<RoundTrips> own = prober.createReport().venues();
+    List<RoundTrips> other =
+        Objects.requireNonNull(prober.getPeerReports().get(successor)).venues();
+    for (int venue = 0; venue < Math.min(own.size(), other.size()); venue++) {
+      prober.failedPaths.setFailed(
+          venue, own.get(venue).count() == 0 && other.get(venue).count() > 0);
+    }
     if (!prober.holdTimer.isHolding(lane.getNowNs())) {
       prober.holdTimer.startHold(lane.getNowNs());
     }
