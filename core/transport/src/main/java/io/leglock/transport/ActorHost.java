@@ -105,6 +105,9 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     clientHosts = settings.role() == LinkRole.COORDINATOR ? List.of(this) : List.of();
     router = new Router(this, settings, timeouts, thread, metrics);
     actor = router.actor;
+    if (ownsThread && settings.role() == LinkRole.GATEWAY && !settings.clusterId().isEmpty()) {
+      setReadInterval(ReadPacer.CLIENT_INTERVAL_NS);
+    }
   }
 
   /** Returns the positive monotonic time that every actor of this process receives. */
@@ -128,6 +131,15 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
    */
   public void setBatchEndTask(LongSupplier task) {
     batchEndTask = task;
+  }
+
+  /**
+   * Has the thread read at most once in {@code intervalNs} while it has thousands of reads a
+   * second. That saves CPU time and delays input and timers, so it is on only for the threads of
+   * traders' connections; see journal/small-writes.md. Call it before {@link #start}.
+   */
+  public void setReadInterval(long intervalNs) {
+    thread.readPacer.setInterval(intervalNs);
   }
 
   /** Returns a host with the same identity and no listener, whose thread has {@code name}. */

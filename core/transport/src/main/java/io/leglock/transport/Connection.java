@@ -94,6 +94,7 @@ final class Connection extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
     activity.onBytesReceived();
+    router.readPacer.countRead();
     if (!isInputDeferred) {
       readFrames(input);
     }

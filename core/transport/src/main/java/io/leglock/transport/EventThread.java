@@ -32,6 +32,7 @@ public final class EventThread implements AutoCloseable {
   final ManualIoEventLoop loop;
   final FrameReader frameReader = new FrameReader();
   final DirectWriter.Buffers writeBuffers = new DirectWriter.Buffers();
+  final ReadPacer readPacer = new ReadPacer();
   final MessageFraming framing = new MessageFraming();
   final MessageReader messageReader = new MessageReader();
   volatile @Nullable LongPredicate waitStrategy;
@@ -56,6 +57,7 @@ public final class EventThread implements AutoCloseable {
   /** Creates a daemon thread for hosts that accept no connections. It starts with the first. */
   public EventThread(String name) {
     this(name, /* isDaemon= */ true, null);
+    readPacer.setInterval(ReadPacer.CLIENT_INTERVAL_NS);
   }
 
   EventThread(String name, boolean isDaemon, @Nullable ActorHost owner) {
@@ -153,6 +155,10 @@ public final class EventThread implements AutoCloseable {
   }
 
   private void readInput() {
+    long delayNs = readPacer.startIteration(ActorHost.getNowNs());
+    if (delayNs > 0) {
+      LockSupport.parkNanos(delayNs);
+    }
     long earlierTaskCount = queuedTaskCount.get();
     if (owner != null) {
       owner.router.startIteration();

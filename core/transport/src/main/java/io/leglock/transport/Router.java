@@ -52,6 +52,7 @@ final class Router {
   final ClientBudget clientBudget = new ClientBudget();
   final FrameReader frameReader;
   final DirectWriter.Buffers writeBuffers;
+  final ReadPacer readPacer;
   ConnectionLimits limits = ConnectionLimits.PROCESS;
   @Nullable Listener listener;
 
@@ -92,6 +93,7 @@ final class Router {
     tickMs = role == LinkRole.CLIENT ? CLIENT_TICK_MS : LinkActivity.TICK_MS;
     actor = new GuardedActor(host::requestPoll);
     frameReader = thread.frameReader;
+    readPacer = thread.readPacer;
     writeBuffers = thread.writeBuffers;
     framing = thread.framing;
     messageReader = thread.messageReader;

@@ -25,7 +25,7 @@ public record LoadPlan(Scenario scenario, @Nullable Trace trace, int shareIndex,
   private static final double GROUP_RATE_PER_THREAD = 80_000;
 
   /** Nearly every group of separate clients costs a write and a read of its own. */
-  private static final double UNBATCHED_GROUP_RATE_PER_THREAD = 15_000;
+  private static final double UNBATCHED_GROUP_RATE_PER_THREAD = 20_000;
 
   private static final int MAX_THREAD_COUNT = 12;
 
