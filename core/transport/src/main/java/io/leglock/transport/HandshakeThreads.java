@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The threads on which a process accepts, dials and does every handshake, so that no actor waits
- * for one. There is one for each four cores, up to four, and each starts at its first use.
+ * for one. There is one for each four cores, up to eight, and each starts at its first use.
  */
 final class HandshakeThreads {
   static final HandshakeThreads PROCESS = new HandshakeThreads();
@@ -30,7 +30,7 @@ final class HandshakeThreads {
   private final Map<EventExecutor, ClientQueue> queuesByLoop = new HashMap<>();
 
   private HandshakeThreads() {
-    int threadCount = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+    int threadCount = Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 4));
     group =
         new MultiThreadIoEventLoopGroup(
             threadCount,

@@ -21,6 +21,10 @@ final class Backoff {
     return addJitter(Math.max(firstDelayNs, Math.min(firstDelayNs << doublingCount, MAX_DELAY_NS)));
   }
 
+  long drawDelayNs(long minDelayNs, long maxDelayNs) {
+    return minDelayNs + (long) (random.nextDouble() * (double) (maxDelayNs - minDelayNs));
+  }
+
   /** Returns a uniform value from half of {@code delayNs} to all of it. */
   long addJitter(long delayNs) {
     return delayNs - (long) (random.nextDouble() * (double) delayNs / 2);

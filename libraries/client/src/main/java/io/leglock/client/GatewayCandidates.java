@@ -52,6 +52,14 @@ final class GatewayCandidates {
     return index < 0 ? addresses.size() : index;
   }
 
+  /** Counts {@code skipCount} cyclically among the candidates after {@code address}, if any. */
+  @Nullable Address findWorse(Address address, int skipCount) {
+    int firstIndex = getRank(address) + 1;
+    return firstIndex < addresses.size()
+        ? addresses.get(firstIndex + skipCount % (addresses.size() - firstIndex))
+        : null;
+  }
+
   int getCount() {
     return addresses.size();
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a trader's one connection. While its gateway is lost, silent, cut off from a shard or not
  * its first choice, it dials one candidate after another, and moves to the first that is better.
+ * A busy client also keeps a standby connection, so that its next candidate needs no handshake.
  */
 final class GatewayLinks extends Links {
   /** The client's requests. */
@@ -52,6 +53,9 @@ final class GatewayLinks extends Links {
   private static final long OPTIONAL_DIAL_GAP_NS = SECONDS.toNanos(2);
   private static final long MAX_OPTIONAL_DIAL_GAP_NS = SECONDS.toNanos(15);
 
+  /** Clients return to a restarted gateway over this time, while its JIT compiler catches up. */
+  private static final long RETURN_PERIOD_NS = SECONDS.toNanos(30);
+
   /** In a burst of connections, each further dial would only lengthen the queue of handshakes. */
   private static final int MAX_RECENT_DIAL_COUNT = 2;
 
@@ -80,10 +84,16 @@ final class GatewayLinks extends Links {
   private final GatewayCandidates candidates;
   private final Backoff backoff;
 
-  /** The connections that are open or being opened, other than {@code current}. */
+  /** The connections that are open or being opened, other than the two below. */
   private final List<NodeLink> otherLinks = new ArrayList<>();
 
   private @Nullable NodeLink current;
+  private @Nullable NodeLink standby;
+  private final StandbyDemand standbyDemand = new StandbyDemand();
+  private long nextStandbyCheckNs;
+
+  /** How many of the candidates after the current one have failed as the standby. */
+  private int failedStandbyCount;
 
   /** A connection on which the token was rejected. No other gateway would accept it. */
   private @Nullable NodeLink rejectingLink;
@@ -113,6 +123,7 @@ final class GatewayLinks extends Links {
   void applyTopology(Topology newTopology, long nowNs) {
     topology = newTopology;
     if (candidates.applyTopology(newTopology)) {
+      releaseStandby();
       restartSearch(current == null ? nextDialNs : nowNs);
     }
   }
@@ -138,6 +149,11 @@ final class GatewayLinks extends Links {
     return !isReady()
         && ((failureCount >= Math.min(candidates.getCount(), MAX_FAILURE_COUNT) && current == null)
             || nowNs - NodeLink.OUTAGE_SILENCE_NS >= outageStartNs);
+  }
+
+  @Override
+  void onRequestRouted(Request request) {
+    standbyDemand.countRequest();
   }
 
   @Override
@@ -185,6 +201,9 @@ final class GatewayLinks extends Links {
       restartSearch(nowNs + backoff.addJitter(MIN_HELLO_GAP_NS));
     }
     link.unreachableShardCount = welcome.unreachableShardCount();
+    if (link.equals(standby) && link.unreachableShardCount > 0) {
+      failStandby();
+    }
     if (!trySampleClock(link, welcome, nowNs)) {
       return;
     }
@@ -222,9 +241,13 @@ final class GatewayLinks extends Links {
 
   @Override
   void onDisconnect(NodeLink link, long nowNs) {
-    boolean wasCurrent = link.equals(current);
-    if (wasCurrent) {
+    if (link.equals(current)) {
       moveTo(null, nowNs);
+      probeStandby(nowNs);
+    }
+    if (link.equals(standby)) {
+      standby = null;
+      failedStandbyCount++;
     }
     if (link.equals(rejectingLink)) {
       rejectingLink = null;
@@ -260,6 +283,12 @@ final class GatewayLinks extends Links {
       }
       deadlineNs = Math.min(deadlineNs, Math.max(nextDialNs, minDialNs));
     }
+    if (nowNs >= nextStandbyCheckNs) {
+      checkStandby(nowNs);
+    }
+    if (standby != null) {
+      deadlineNs = Math.min(deadlineNs, nextStandbyCheckNs);
+    }
     if (!otherLinks.isEmpty() && isReady()) {
       if (nowNs >= nextCloseCheckNs) {
         closeUnusedLinks(nowNs);
@@ -267,6 +296,44 @@ final class GatewayLinks extends Links {
       deadlineNs = Math.min(deadlineNs, nextCloseCheckNs);
     }
     return deadlineNs;
+  }
+
+  /** Selects, releases or refreshes the standby. */
+  private void checkStandby(long nowNs) {
+    nextStandbyCheckNs = nowNs + backoff.addJitter(HELLO_INTERVAL_NS);
+    if (!standbyDemand.finishWindow(nowNs)) {
+      releaseStandby();
+    } else if (standby != null && standby.unansweredHelloCount > 0) {
+      failStandby();
+    } else if (standby == null && current != null && !isSilent) {
+      Address address = candidates.findWorse(current.address, failedStandbyCount);
+      standby = address == null ? null : getLink(address);
+      otherLinks.remove(standby);
+    }
+    if (standby != null) {
+      sendHello(standby, nowNs);
+    }
+  }
+
+  /** The client moves once the standby has answered, since it may have failed too. */
+  private void probeStandby(long nowNs) {
+    if (standby != null) {
+      sendHello(standby, nowNs);
+      releaseStandby();
+    }
+  }
+
+  private void failStandby() {
+    failedStandbyCount++;
+    releaseStandby();
+  }
+
+  /** Leaves the connection to the search, or else to {@link #closeUnusedLinks}. */
+  private void releaseStandby() {
+    if (standby != null) {
+      otherLinks.add(standby);
+      standby = null;
+    }
   }
 
   /** Sends the Hellos of {@code link}, and notices its silence. Returns when to call it again. */
@@ -298,6 +365,7 @@ final class GatewayLinks extends Links {
     }
     isSilent = true;
     restartSearch(nowNs);
+    probeStandby(nowNs);
     return helloNs;
   }
 
@@ -345,13 +413,16 @@ final class GatewayLinks extends Links {
                 candidate -> mayBeBetter(candidate) && (mayOpen || isPending(candidate)));
     if (address != null) {
       NodeLink link = getLink(address);
+      if (link.equals(standby)) {
+        releaseStandby();
+      }
       if (!otherLinks.contains(link)) {
         otherLinks.add(link);
       }
       sendHello(link, nowNs);
     }
     lastFailureNs = NodeLink.NEVER;
-    nextDialNs = nowNs + backoff.addJitter(computeDialGapNs(++dialCount));
+    nextDialNs = nowNs + drawDialGapNs(++dialCount);
   }
 
   private long countRecentDials(long nowNs) {
@@ -368,12 +439,15 @@ final class GatewayLinks extends Links {
   }
 
   /** Once a working gateway has been compared with each candidate, the search slows down. */
-  private long computeDialGapNs(int count) {
+  private long drawDialGapNs(int count) {
     int repeatCount = count - countSearchedCandidates();
     if (current == null || isSilent || (current.unreachableShardCount > 0 && repeatCount < 0)) {
-      return doubleDelayNs(URGENT_DIAL_GAP_NS, count - 1 - failureCount, MAX_URGENT_DIAL_GAP_NS);
+      return backoff.addJitter(doubleDelayNs(URGENT_DIAL_GAP_NS, count - 1 - failureCount, MAX_URGENT_DIAL_GAP_NS));
     }
-    return doubleDelayNs(OPTIONAL_DIAL_GAP_NS, repeatCount + 1, MAX_OPTIONAL_DIAL_GAP_NS);
+    if (repeatCount >= 0 && current.unreachableShardCount == 0) {
+      return backoff.drawDelayNs(OPTIONAL_DIAL_GAP_NS, RETURN_PERIOD_NS);
+    }
+    return backoff.addJitter(doubleDelayNs(OPTIONAL_DIAL_GAP_NS, repeatCount + 1, MAX_OPTIONAL_DIAL_GAP_NS));
   }
 
   private static long doubleDelayNs(long delayNs, int doublingCount, long maxDelayNs) {
@@ -406,6 +480,8 @@ final class GatewayLinks extends Links {
     probeDelayNs = MIN_PROBE_DELAY_NS;
     nextCloseCheckNs = nowNs + CLOSE_CHECK_INTERVAL_NS;
     if (next != null) {
+      releaseStandby();
+      failedStandbyCount = 0;
       outageStartNs = NodeLink.NEVER;
     }
     restartSearch(nowNs + backoff.computeDelayNs(1));

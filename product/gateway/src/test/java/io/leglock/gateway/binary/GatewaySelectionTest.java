@@ -44,7 +44,7 @@ class GatewaySelectionTest {
   }
 
   @Test
-  void aCrashMovesOnlyItsOwnClientsWhichReturnAfterTheRestart() {
+  void aCrashMovesOnlyItsOwnClientsWhichReturnGraduallyAfterTheRestart() {
     List<Client> clients = fixture.addConnectedClients(90);
     List<List<Integer>> before = clients.stream().map(Client::listGateways).toList();
     fixture.gateways.get(1).setDown(true);
@@ -60,8 +60,67 @@ class GatewaySelectionTest {
     }
     fixture.advanceTime(20_000);
     fixture.gateways.get(1).setDown(false);
-    fixture.advanceTime(16_000);
+    fixture.advanceTime(3_000);
+    assertThat(countByGateway(clients).getOrDefault(List.of(1), 0L))
+        .isLessThan(before.stream().filter(List.of(1)::equals).count() / 2);
+    fixture.advanceTime(28_000);
     assertThat(clients.stream().map(Client::listGateways)).containsExactlyElementsOf(before);
+  }
+
+  @Test
+  void aBusyClientMovesToItsStandbyWithoutADial() {
+    Client client = fixture.addConnectedClients(1).get(0);
+    int first = client.listGateways().get(0);
+    submitSteadily(client, 10);
+    assertThat(client.listGateways()).containsExactly(first);
+    submitSteadily(client, 40);
+    assertThat(client.listGateways()).hasSize(2).contains(first);
+
+    client.dialCount = 0;
+    client.results.clear();
+    fixture.gateways.get(first).setDown(true);
+    fixture.advanceTime(1);
+    client.submitGroup(GROUP);
+    fixture.advanceTime(3);
+    assertThat(client.results).extracting(GroupResult::status).containsExactly(GroupStatus.ABORTED);
+    assertThat(client.dialCount).isZero();
+
+    submitSteadily(client, 40);
+    assertThat(client.listGateways()).hasSize(2);
+    fixture.advanceTime(10_000);
+    assertThat(client.listGateways()).hasSize(1);
+  }
+
+  @Test
+  void aStandbyLeavesAGatewayThatFailsOrShutsDown() {
+    Client client = fixture.addConnectedClients(1).get(0);
+    Integer first = client.listGateways().get(0);
+    submitSteadily(client, 40);
+    int stopping = findStandby(client, first);
+    fixture.getGateway(stopping).beginShutdown();
+    fixture.advanceTime(200);
+    assertThat(client.listGateways()).containsExactly(first);
+
+    submitSteadily(client, 40);
+    int paused = findStandby(client, first);
+    fixture.gateways.get(paused).pauseFor(60_000);
+    submitSteadily(client, 40);
+    submitSteadily(client, 40);
+    assertThat(findStandby(client, first)).isNotIn(stopping, paused);
+    assertThat(fixture.arrivals).allMatch(arrival -> arrival.gateway() == first);
+  }
+
+  private static int findStandby(Client client, int gateway) {
+    assertThat(client.listGateways()).hasSize(2);
+    return client.listGateways().stream().filter(index -> index != gateway).findAny().orElseThrow();
+  }
+
+  /** Submits for 10 s. */
+  private void submitSteadily(Client client, int groupsPerSecond) {
+    for (int count = 0; count < 10 * groupsPerSecond; count++) {
+      client.submitGroup(GROUP);
+      fixture.advanceTime(1_000 / groupsPerSecond);
+    }
   }
 
   @Test
