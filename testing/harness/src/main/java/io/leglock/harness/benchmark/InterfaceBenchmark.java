@@ -40,8 +40,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Times the client interfaces on one cluster of real processes, and audits every answer against the
- * venue ledgers. A second Java client sends a control stream during each measurement, so that the
- * latency of an interface can be told from that of the loaded cluster.
+ * venue ledgers. A control stream goes straight to the shards during each measurement, so that the
+ * latency of an interface and its gateway can be told from that of the loaded cluster.
  */
 public final class InterfaceBenchmark implements AutoCloseable {
   private static final int SENDER_COUNT = 4;
@@ -112,7 +112,7 @@ public final class InterfaceBenchmark implements AutoCloseable {
   public String measureProtocol(Protocol protocol, int rate) throws Exception {
     List<GroupSender> senders = new ArrayList<>();
     try (LeglockClient client = connectClient();
-        LeglockClient controlClient = connectClient()) {
+        LeglockClient controlClient = cluster.getDirectory().connectToShards(cluster.getConfig(), cluster.getAdminToken())) {
 
       setCpusPartitioned(protocol != Protocol.JAVA);
       List<LoadStream> measured = new ArrayList<>();
