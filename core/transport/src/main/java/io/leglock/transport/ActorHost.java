@@ -247,6 +247,11 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     return connection == null ? 0 : connection.getLastPartialInputNs();
   }
 
+  @Override
+  public boolean hasDialBacklog() {
+    return DialBacklog.PROCESS.isBusy(getNowNs());
+  }
+
   /** Has the actor polled soon. Calls made before that poll share one wake-up. */
   public void wakeUp() {
     if (isHostThread()) {

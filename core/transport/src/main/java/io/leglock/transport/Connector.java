@@ -3,6 +3,7 @@ package io.leglock.transport;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.Endpoint;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
@@ -25,7 +26,12 @@ final class Connector {
         settings.role() == LinkRole.CLIENT
             ? HandshakeThreads.PROCESS.group.next()
             : HandshakeThreads.PROCESS.firstLoop;
-    loop.execute(() -> dialSocket(loop, address, endpoint, settings.findUnixAddress(endpoint)));
+    DialBacklog.PROCESS.addDial();
+    loop.execute(
+        () -> {
+          DialBacklog.PROCESS.recordProgress(ActorHost.getNowNs());
+          dialSocket(loop, address, endpoint, settings.findUnixAddress(endpoint));
+        });
   }
 
   /** Dials over TCP if {@code unixAddress} is null or refuses, as a peer without epoll does. */
@@ -96,6 +102,7 @@ final class Connector {
   }
 
   private void reportFailure(Address address, @Nullable ErrorFrame refusal) {
+    DialBacklog.PROCESS.removeDial();
     host.execute(() -> host.router.onDialFailed(address, refusal));
   }
 
@@ -109,7 +116,14 @@ final class Connector {
 
     @Override
     ActorHost selectHost(Link link) {
+      DialBacklog.PROCESS.removeDial();
       return host;
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+      DialBacklog.PROCESS.recordProgress(ActorHost.getNowNs());
+      super.channelReadComplete(context);
     }
 
     @Override

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a trader's one connection. While its gateway is lost, silent, cut off from a shard or not
- * its first choice, it dials one candidate after another, and moves to the first that is better.
- * A busy client also keeps a standby connection, so that its next candidate needs no handshake.
+ * its first choice, it dials one candidate after another, and moves to the first that is better. A
+ * busy client also keeps a standby connection, so that its next candidate needs no handshake.
  */
 final class GatewayLinks extends Links {
   /** The client's requests. */
@@ -305,7 +305,7 @@ final class GatewayLinks extends Links {
       releaseStandby();
     } else if (standby != null && standby.unansweredHelloCount > 0) {
       failStandby();
-    } else if (standby == null && current != null && !isSilent) {
+    } else if (standby == null && current != null && !isSilent && !network.hasDialBacklog()) {
       Address address = candidates.findWorse(current.address, failedStandbyCount);
       standby = address == null ? null : getLink(address);
       otherLinks.remove(standby);
@@ -405,7 +405,8 @@ final class GatewayLinks extends Links {
   }
 
   private void dialCandidate(long nowNs) {
-    boolean mayOpen = countRecentDials(nowNs) < (isReady() ? 1 : MAX_RECENT_DIAL_COUNT);
+    int maxDialCount = isReady() || network.hasDialBacklog() ? 1 : MAX_RECENT_DIAL_COUNT;
+    boolean mayOpen = countRecentDials(nowNs) < maxDialCount;
     Address address =
         rejectingLink != null
             ? rejectingLink.address
@@ -442,12 +443,14 @@ final class GatewayLinks extends Links {
   private long drawDialGapNs(int count) {
     int repeatCount = count - countSearchedCandidates();
     if (current == null || isSilent || (current.unreachableShardCount > 0 && repeatCount < 0)) {
-      return backoff.addJitter(doubleDelayNs(URGENT_DIAL_GAP_NS, count - 1 - failureCount, MAX_URGENT_DIAL_GAP_NS));
+      return backoff.addJitter(
+          doubleDelayNs(URGENT_DIAL_GAP_NS, count - 1 - failureCount, MAX_URGENT_DIAL_GAP_NS));
     }
     if (repeatCount >= 0 && current.unreachableShardCount == 0) {
       return backoff.drawDelayNs(OPTIONAL_DIAL_GAP_NS, RETURN_PERIOD_NS);
     }
-    return backoff.addJitter(doubleDelayNs(OPTIONAL_DIAL_GAP_NS, repeatCount + 1, MAX_OPTIONAL_DIAL_GAP_NS));
+    return backoff.addJitter(
+        doubleDelayNs(OPTIONAL_DIAL_GAP_NS, repeatCount + 1, MAX_OPTIONAL_DIAL_GAP_NS));
   }
 
   private static long doubleDelayNs(long delayNs, int doublingCount, long maxDelayNs) {

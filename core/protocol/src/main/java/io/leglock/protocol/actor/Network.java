@@ -28,4 +28,9 @@ public interface Network {
   default long getBacklogBytes(Address receiver) {
     return 0;
   }
+
+  /** Returns whether a new dial would wait behind many others of this process. */
+  default boolean hasDialBacklog() {
+    return false;
+  }
 }

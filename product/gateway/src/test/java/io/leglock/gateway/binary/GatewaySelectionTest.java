@@ -200,14 +200,17 @@ class GatewaySelectionTest {
         .isBetween(470 * MILLISECOND_NS, 740 * MILLISECOND_NS);
   }
 
-  @Test
-  void aClientOpensOnlyTwoConnectionsWhileAllGatewaysAreSlowToAccept() {
+  @ParameterizedTest
+  @CsvSource({"false, 2", "true, 1"})
+  void aClientOpensFewConnectionsWhileAllGatewaysAreSlowToAccept(
+      boolean hasDialBacklog, int expectedCount) {
     Client client = fixture.addConnectedClients(1).get(0);
+    client.hasDialBacklog = hasDialBacklog;
     fixture.gateways.forEach(gateway -> gateway.pauseFor(2_900));
     client.getGateway().setDown(true);
     fixture.advanceTime(2_800);
 
-    assertThat(client.listGateways()).hasSize(2);
+    assertThat(client.listGateways()).hasSize(expectedCount);
   }
 
   @Test

@@ -169,6 +169,7 @@ final class TierFixture {
     final Set<Peer> dialedPeers = new HashSet<>();
     Actor actor;
     long oneWayDelayNs = MILLISECOND_NS / 10;
+    boolean hasDialBacklog;
     long pauseEndNs;
     int sentCount;
     int submitCount;
@@ -201,6 +202,11 @@ final class TierFixture {
         nextPollNs = Actor.NO_DEADLINE;
         schedulePoll(nowNs);
       }
+    }
+
+    @Override
+    public boolean hasDialBacklog() {
+      return hasDialBacklog;
     }
 
     @Override

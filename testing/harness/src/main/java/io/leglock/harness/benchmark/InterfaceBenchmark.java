@@ -112,7 +112,8 @@ public final class InterfaceBenchmark implements AutoCloseable {
   public String measureProtocol(Protocol protocol, int rate) throws Exception {
     List<GroupSender> senders = new ArrayList<>();
     try (LeglockClient client = connectClient();
-        LeglockClient controlClient = cluster.getDirectory().connectToShards(cluster.getConfig(), cluster.getAdminToken())) {
+        LeglockClient controlClient =
+            cluster.getDirectory().connectToShards(cluster.getConfig(), cluster.getAdminToken())) {
 
       setCpusPartitioned(protocol != Protocol.JAVA);
       List<LoadStream> measured = new ArrayList<>();
