@@ -34,7 +34,8 @@ public final class EngineBenchmark implements Callable<long[]> {
   private static final Address LEADER = Address.ofCoordinator(0, 0);
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-  private final SplittableRandom random = new SplittableRandom(1);
+  private final SplittableRandom random;
+  private final int groupsPerTick, partitionCount, partition;
   private final DemandModel demand = new DemandModel(SYMBOL_COUNT);
   private final DiscardingLog log = new DiscardingLog();
   private final MessageBuffer requests = new MessageBuffer();
@@ -46,10 +47,19 @@ public final class EngineBenchmark implements Callable<long[]> {
   private final ExecutorService engineThread;
   private final VenueEngine engine;
   private long nowNs = 1_000_000_000;
-  private long groupCount, commitCount, cpuNs, allocatedBytes;
+  long groupCount, commitCount, cpuNs, allocatedBytes;
   private int tick;
 
   public EngineBenchmark(ExecutorService engineThread) {
+    this(engineThread, Boolean.getBoolean("noBooks") ? setup -> new UnlimitedBooks() : Market::open, GROUPS_PER_TICK, 1, 0, 1);
+  }
+
+  /** Offers {@code groupsPerTick}, of which the engine gets the legs whose symbol is in {@code partition}. */
+  EngineBenchmark(ExecutorService engineThread, Venue.Factory books, int groupsPerTick, int partitionCount, int partition, int seed) {
+    this.random = new SplittableRandom(seed);
+    this.groupsPerTick = groupsPerTick;
+    this.partitionCount = partitionCount;
+    this.partition = partition;
     this.engineThread = engineThread;
     for (int index = 0; index < 64; index++) {
       scheduled.add(new ArrayList<>());
@@ -68,8 +78,7 @@ public final class EngineBenchmark implements Callable<long[]> {
     engine =
         new VenueEngine(
             new VenueSetup(0, topology, config, new Random(1), new Metrics(), Runnable::run, nowNs),
-            Boolean.getBoolean("noBooks") ? setup -> new UnlimitedBooks() : Market::open,
-            ParticipantSettings.DEFAULT, replies::addMessage, log, () -> nowNs / 1_000);
+            books, ParticipantSettings.DEFAULT, replies::addMessage, log, () -> nowNs / 1_000);
   }
 
   /** Runs one round, and returns ns and bytes per group, and commits per 10,000 groups. */
@@ -77,18 +86,22 @@ public final class EngineBenchmark implements Callable<long[]> {
   public long[] call() throws Exception {
     groupCount = commitCount = cpuNs = allocatedBytes = 0;
     while (groupCount < GROUPS_PER_ROUND) {
-      tick++;
-      requests.clear();
-      readReplies();
-      createRequests();
-      nowNs += TICK_NS;
-      log.durablePosition = log.flushedPosition;
+      prepareTick();
       engineThread.submit(this::runEngine).get();
     }
     return new long[] {cpuNs / groupCount, allocatedBytes / groupCount, 10_000 * commitCount / groupCount};
   }
 
-  private void runEngine() {
+  void prepareTick() {
+    tick++;
+    requests.clear();
+    readReplies();
+    createRequests();
+    nowNs += TICK_NS;
+    log.durablePosition = log.flushedPosition;
+  }
+
+  void runEngine() {
     allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
     cpuNs -= THREADS.getCurrentThreadCpuTime();
     replies.clear();
@@ -119,12 +132,17 @@ public final class EngineBenchmark implements Callable<long[]> {
 
   private void createRequests() {
     for (int shard = 0; shard < SHARD_COUNT && tick % 50 == 1; shard++) {
-      long watermark = Math.max(0, nextSequences[shard] - 200L * GROUPS_PER_TICK / SHARD_COUNT);
+      long watermark = Math.max(0, nextSequences[shard] - 200L * groupsPerTick / SHARD_COUNT);
       requests.addMessage(LEADER, new Logon(shard, 1, 1, watermark, List.of(), List.of(), List.of(0), 0));
     }
-    for (int index = 0; index < GROUPS_PER_TICK && tick > 300; index++, groupCount++) {
+    for (int index = 0; index < groupsPerTick && tick > 300; index++) {
+      Reserve reserve = createReserve(random.nextInt(SHARD_COUNT));
+      if (reserve == null) {
+        continue;
+      }
+      groupCount++;
       // The injected delay reorders the RESERVEs.
-      scheduleMessage(1 + random.nextInt(4), createReserve(random.nextInt(SHARD_COUNT)));
+      scheduleMessage(1 + random.nextInt(4), reserve);
     }
     List<GroupMessage> due = scheduled.get(tick % 64);
     Collections.shuffle(due, new Random(tick));
@@ -151,6 +169,10 @@ public final class EngineBenchmark implements Callable<long[]> {
         Side side = random.nextBoolean() ? Side.BUY : Side.SELL;
         legs.add(new IndexedLeg(index, new Leg(0, demand.sampleSymbol(random), side, DemandModel.sampleLots(random), side == Side.BUY ? 10_025 : 9_975)));
       }
+    }
+    legs.removeIf(leg -> leg.leg().symbol() % partitionCount != partition);
+    if (legs.isEmpty()) {
+      return null;
     }
     GroupId id = new GroupId(random.nextInt(3000), new UUID(random.nextLong(), random.nextLong()).toString());
     return new Reserve(shard, nextSequences[shard]++, new VenueOrder(id, legs), 50, nowNs, 49, List.copyOf(venues));

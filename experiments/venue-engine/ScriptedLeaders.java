@@ -6,7 +6,7 @@ import io.leglock.protocol.group.*;
 import io.leglock.protocol.message.*;
 import io.leglock.protocol.message.commit.*;
 import io.leglock.protocol.message.session.*;
-import io.leglock.protocol.metrics.Metrics;
+import io.leglock.protocol.metrics.*;
 import io.leglock.runtime.config.*;
 import io.leglock.transport.*;
 import java.nio.file.Path;
@@ -17,7 +17,7 @@ import org.agrona.collections.LongArrayQueue;
 /**
  * Offers peak.yaml's messages to real venue processes over TLS, as three shard leaders that have no log. So a venue gets
  * its full rate on a few cores. Arguments: the cluster directory, the first and last venue, and groups/s for each.
- * Each second it prints the groups that each venue has executed.
+ * Each second it prints the groups that each venue has executed, and for each sampled vote its time beyond the injected delay.
  */
 public final class ScriptedLeaders implements Actor {
   private static final int SHARD_COUNT = 3, TEMPLATE_COUNT = 1 << 15;
@@ -34,6 +34,7 @@ public final class ScriptedLeaders implements Actor {
   private final EncodedMessage message = new EncodedMessage();
   private final LongArrayQueue decisions = new LongArrayQueue();
   private final ArrayDeque<Long> recentSequences = new ArrayDeque<>();
+  private final Map<Long, Long> sampledSendTimes = new HashMap<>();
   private final Network network;
   private final int shard, firstVenue, venueCount, configuredVenueCount;
   private final double meanGapNs;
@@ -93,6 +94,11 @@ public final class ScriptedLeaders implements Actor {
     if (received instanceof VoteView vote) {
       decisions.addLong(nowNs + DECISION_DELAY_NS);
       decisions.addLong(vote.sequence() << 11 | sender.index() << 1 | (vote.isYes() ? 1 : 0));
+    } else if (received instanceof VenueTiming timing) {
+      Long sentNs = sampledSendTimes.remove(timing.sequence());
+      if (sentNs != null) {
+        System.out.println("excess " + sender.index() + " " + (nowNs - sentNs - timing.injectedNs()));
+      }
     } else if (received instanceof ResolvedView resolved) {
       executedCounts[sender.index()] += resolved.getVerdict() == Verdict.COMMIT ? 1 : 0;
     } else if (received instanceof Inquiry || received instanceof BallotReply) {
@@ -134,6 +140,9 @@ public final class ScriptedLeaders implements Actor {
       LittleEndian.putLong(reserve, TIME_OFFSET, nowNs);
       // A quiet venue sees one group in 25.
       sendBody(venue, reserve, nextSequence += venue == 0 ? 1 : 1 + random.nextInt(50 / venueCount));
+      if (Stage.isSampled(nextSequence)) {
+        sampledSendTimes.put(nextSequence, nowNs);
+      }
     }
     return nowNs + MS;
   }

@@ -9,6 +9,7 @@ PROFILE_COMMAND runs during the measurement, with each venue's process ID in a v
 import os
 import re
 import shutil
+import statistics
 import subprocess
 import sys
 import time
@@ -74,13 +75,16 @@ def main() -> None:
     finally:
         for process in processes.values():
             process.kill()
-    rows = [list(map(int, line.split())) for line in (directory / "leaders.log").read_text().splitlines() if line[:1].isdigit() and "[" not in line]
+    lines = (directory / "leaders.log").read_text().splitlines()
+    samples = [line.split() for line in lines[len(lines) // 2:-1] if line.startswith("excess")]
+    rows = [list(map(int, line.split())) for line in lines if line[:1].isdigit() and "[" not in line]
     first, last = rows[-MEASURED_SECONDS], rows[-1]
     rates = {name: 1000 * (last[column] - first[column]) / (last[0] - first[0]) for column, name in enumerate(pids, 1)}
     for variant in variants:
         names = [name for name in pids if variants_by_name[name] == variant]
         executed_rate = sum(rates[name] for name in names) / len(names)
-        print(f"{variant}\n  {executed_rate:.0f} executed/s;", end="")
+        excess_ms = statistics.median(int(excess_ns) for _, venue, excess_ns in samples if f"V{int(venue):02}" in names) / 1e6
+        print(f"{variant}\n  {executed_rate:.0f} executed/s; median vote {excess_ms:.2f} ms over its delay;", end="")
         for kind in [*THREAD_KINDS.values(), "other"]:
             cores = sum(usage[name, kind] for name in names) / 1e9 / MEASURED_SECONDS / len(names)
             if cores >= 0.001:

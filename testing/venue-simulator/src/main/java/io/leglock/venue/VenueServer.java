@@ -74,6 +74,8 @@ public final class VenueServer {
       long delayNs = sync.getAsLong();
       injector.setTickNs(selector.recordSync(System.nanoTime() - startNs));
       tickGauge.lazySet(TimeUnit.NANOSECONDS.toMicros(injector.getTickNs()));
+      // A sync that outlasts its tick is followed by no sleep.
+      injector.recordReadGap(ActorHost.getNowNs());
       return delayNs;
     };
   }
@@ -81,10 +83,11 @@ public final class VenueServer {
   /** Input is delayed anyway, so it need not wake the thread; see journal/wake-ups.md. */
   private static boolean sleepUntilTick(long timeoutNs, LatencyInjector injector) {
     if (timeoutNs > injector.getTickNs()) {
+      injector.clearReadGap();
       return false;
     }
     LockSupport.parkNanos(timeoutNs);
-    injector.recordSleep(ActorHost.getNowNs());
+    injector.recordReadGap(ActorHost.getNowNs());
     return true;
   }
 }

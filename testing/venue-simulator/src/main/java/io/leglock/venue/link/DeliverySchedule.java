@@ -1,6 +1,7 @@
 package io.leglock.venue.link;
 
 import io.leglock.venue.settings.VenueSettings;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /**
@@ -9,10 +10,16 @@ import java.util.SplittableRandom;
  */
 final class DeliverySchedule {
   private static final int MAX_EXCESS_TICKS = 4_096;
+  private static final int SAMPLES_PER_DRAW = 512;
 
   private final TickGrid ticks;
   private final SplittableRandom random;
   private final SplittableRandom roundingRandom;
+
+  /** Drawn together, since the distribution's table leaves a quiet venue's cache in each tick. */
+  private final long[] samplesNs = new long[SAMPLES_PER_DRAW];
+
+  private int nextSampleIndex = SAMPLES_PER_DRAW;
   private VenueSettings.Latency settings;
   private LatencyDistribution distribution;
   private long minDelayNs;
@@ -34,6 +41,7 @@ final class DeliverySchedule {
     settings = newSettings;
     distribution = new LatencyDistribution(newSettings);
     episodeEndNs = Long.MIN_VALUE;
+    nextSampleIndex = SAMPLES_PER_DRAW;
   }
 
   /** Rounds no delay down to less than {@code delayNs}. */
@@ -47,8 +55,7 @@ final class DeliverySchedule {
 
   long computeDueNs(long sentNs) {
     if (settings.episodeMs() == 0) {
-      return roundToTick(
-          sentNs, distribution.sampleNs(random), roundingRandom.nextInt(ticks.getTickNs()));
+      return roundToTick(sentNs, takeSampleNs(), roundingRandom.nextInt(ticks.getTickNs()));
     }
     if (sentNs >= episodeEndNs) {
       episodeEndNs = sentNs + (long) (settings.episodeMs() * 1e6 * random.nextDouble(0.5, 1.5));
@@ -57,6 +64,14 @@ final class DeliverySchedule {
     }
     lastDueNs = Math.max(lastDueNs, roundToTick(sentNs, episodeDelayNs, episodeOffsetNs));
     return lastDueNs;
+  }
+
+  private long takeSampleNs() {
+    if (nextSampleIndex == SAMPLES_PER_DRAW) {
+      Arrays.setAll(samplesNs, unused -> distribution.sampleNs(random));
+      nextSampleIndex = 0;
+    }
+    return samplesNs[nextSampleIndex++];
   }
 
   /**

@@ -35,7 +35,7 @@ public final class LatencyInjector implements EngineDecorator {
   private long deliveryNs;
   private long lastReadNs;
 
-  /** The mean time that the input now being read has waited for a sleeping host. */
+  /** The mean time that the input now being read has waited for a host that slept or synced. */
   private long inputAgeNs;
 
   private boolean hasStatedMinimum;
@@ -87,9 +87,17 @@ public final class LatencyInjector implements EngineDecorator {
     ticks.setTickNs(tickNs);
   }
 
-  /** Stamps the next batch of input with the middle of a sleep that ended at {@code nowNs}. */
-  public void recordSleep(long nowNs) {
+  /**
+   * Stamps the next batch of input with the middle of a sleep or a sync that ended at {@code
+   * nowNs}, during which the host did not read. It credits at most half a tick.
+   */
+  public void recordReadGap(long nowNs) {
     inputAgeNs = hasStatedMinimum ? 0 : Math.min(nowNs - lastReadNs, ticks.getTickNs()) / 2;
+  }
+
+  /** Call it before the host blocks on its sockets, whose input is then new. */
+  public void clearReadGap() {
+    inputAgeNs = 0;
   }
 
   /** A delayed message waits as bytes, so it is decoded once, when it is due. */
@@ -105,10 +113,13 @@ public final class LatencyInjector implements EngineDecorator {
     timer.onInbound(message, arrivalNs, inbound.addMessage(sender, message, arrivalNs));
   }
 
+  /** The host writes before it polls, so output that is due does not wait for the engine. */
   @Override
   public void onInputEnd(long nowNs) {
+    deliveryNs = nowNs;
+    outbound.deliverDueMessages(nowNs);
     lastReadNs = nowNs;
-    inputAgeNs = 0;
+    clearReadGap();
   }
 
   @Override
