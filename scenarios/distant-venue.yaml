@@ -1,6 +1,5 @@
+extends: small.yaml
 description: V07 is 28 ms away, every lock has a TTL of 50 ms, and the operator has stated the minimum delay
-durationSeconds: 20
-cluster: {venueCount: 8}
 workload: {rate: 2000}
 venues:
   overrides:

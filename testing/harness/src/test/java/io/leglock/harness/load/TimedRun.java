@@ -1,5 +1,6 @@
 package io.leglock.harness.load;
 
+import java.util.function.Predicate;
 import static io.leglock.harness.load.Timeline.MILLISECOND_NS;
 import static io.leglock.harness.load.Timeline.SECOND_NS;
 
@@ -40,7 +41,8 @@ final class TimedRun {
   private final List<Group> sentGroups = new ArrayList<>();
   private final Map<String, Integer> failuresByCause = new TreeMap<>();
   private final int[] commitCounts;
-  private int offeredCount;
+  private Predicate<Group> isScored = group -> true;
+private int offeredCount;
   private int refusedCount;
   private int pendingCount;
 
@@ -79,7 +81,13 @@ final class TimedRun {
     return this;
   }
 
-  TimedRun runLoad() {
+  /** Limits the ratios and the latencies to the groups that {@code filter} accepts. */
+ TimedRun setScoredGroups(Predicate<Group> filter) {
+ isScored = filter;
+ return this;
+ }
+
+ TimedRun runLoad() {
     new PoissonArrivals(
             scenario.workload(),
             scenario.cluster().venueCount(),
@@ -156,10 +164,8 @@ final class TimedRun {
     if (isCommitted && resultOffsetNs >= 0 && resultOffsetNs < durationNs) {
       commitCounts[(int) (resultOffsetNs / COUNT_INTERVAL_NS)]++;
     }
-    if (arrival.offsetNs() < 0) {
-      return;
-    }
-    offeredCount++;
+    if (arrival.offsetNs() < 0 || !isScored.test(arrival.group())) { return; }
+offeredCount++;
     if (isCommitted) {
       commitLatenciesNs.recordValue(resultOffsetNs - arrival.offsetNs());
     } else if (result.status() == GroupStatus.ABORTED) {
