@@ -28,7 +28,7 @@ class CertifierTest {
   @Test
   void passesTheSimulator() throws IOException {
     assertThat(certifySimulator(List.of()))
-        .hasSize(23)
+        .hasSize(24)
         .allMatch(result -> result.failure() == null);
   }
 
@@ -67,7 +67,8 @@ class CertifierTest {
       value = {
         "commit | participant.lock.VenueShardState | link.getEpoch() | 0",
         "liquidity | participant.lock.LockTable | nowNs); } liquidity.release(lock.hold, nowNs); | nowNs); }",
-        "reordering | participant.voting.ReserveHandler | verdict == Verdict.ABORT | false",
+        "lease | participant.link.LeaderClock | reserve.getClockId() != clockId | (clockId = reserve.getClockId()) < 0",
+"reordering | participant.voting.ReserveHandler | verdict == Verdict.ABORT | false",
         "stale-term | sdk.session.SessionLayer | message.term() < termsByShard[shard] | false",
         "throttle | sdk.session.SessionLayer | message.session() < 0 | unpublishedMessageCount > 0",
         "no-coordinator | participant.lock.Proposal | value = Verdict.ABORT | value = Verdict.COMMIT",

@@ -1,5 +1,9 @@
 package io.leglock.venue;
 
+import io.leglock.protocol.message.commit.LeaseTerms;
+import io.leglock.runtime.config.VenueConfig;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.protocol.actor.Actor;
@@ -112,8 +116,29 @@ class SimulatedVenueTest {
     assertThat(nowNs - stepNs).isEqualTo(8 * MS);
   }
 
-  @Test
-  void dropsAMalformedMessageWhenItIsDue() {
+  @ParameterizedTest
+ @CsvSource({"0, 0, 2", "30, 0, 10", "-30, 0, 10", "0, 500000, 10"})
+ void lockStartLosesTheFastestDelayUnlessTheClockIsFaulty(int stepMs, int driftPpm, int expectedErrorMs) {
+ VenueSettings settings = SETTINGS.withClock(new VenueConfig.Clock(0, driftPpm));
+ venue.updateSettings(settings.withLatency(VenueSettings.Latency.NONE).toConfig());
+ requestVote(0, nowNs - 2 * MS);
+ if (stepMs != 0) {
+ venue.getEngine().stepClock(stepMs * MS);
+ }
+ nowNs += 10 * MS;
+ long errorNs = nowNs - requestVote(1, nowNs - 10 * MS).lockStartNs();
+ assertThat(errorNs).isBetween(expectedErrorMs * MS, expectedErrorMs * MS + MS / 10);
+ }
+
+ @Test
+ void reportsItsOwnTtlAndItsMinimumDelayWithoutARestart() {
+ venue.updateSettings(SETTINGS.withLeaseTerms(120, 7.5).toConfig());
+ venue.onMessage(LEADER, new Logon(0, 1, 1, 0, List.of(), List.of(), List.of(0), 0), nowNs);
+ assertThat(runUntilSent(LogonReply.class).leaseTerms()).isEqualTo(new LeaseTerms(120, 7_500));
+ assertThat(requestVote(0, nowNs).grantedTtlMs()).isEqualTo(120);
+ }
+
+ @Test void dropsAMalformedMessageWhenItIsDue() {
     Encoder fields = new Encoder().write(new SessionMessage(1, 0, new Confirm(0, 127)));
     fields.getBuffer()[SessionMessageView.BODY_OFFSET - 1] = Byte.MAX_VALUE;
 
@@ -125,13 +150,17 @@ class SimulatedVenueTest {
   }
 
   private void reserveLots() {
+assertThat(requestVote(0, 0).refusal()).isNull();
+}
+
+private Vote requestVote(long sequence, long sentNs) {
     IndexedLeg leg = new IndexedLeg(0, new Leg(0, 3, Side.SELL, 10, 9_975));
-    VenueOrder order = new VenueOrder(new GroupId(0, "id"), List.of(leg));
+    VenueOrder order = new VenueOrder(new GroupId(0, "id-" + sequence), List.of(leg));
     venue.onMessage(
         LEADER,
-        new SessionMessage(1, 0, new Reserve(0, 0, order, 50, 0, 49, List.of(0, 1))),
+        new SessionMessage(1, 0, new Reserve(0, sequence, order, 50, sentNs, 49, List.of(0, 1))),
         nowNs);
-    assertThat(runUntilSent(Vote.class).refusal()).isNull();
+    return runUntilSent(Vote.class);
   }
 
   /** Advances time from deadline to deadline, with a disk that syncs instantly. */
