@@ -18,11 +18,12 @@ tests:
       - {series: 'leglock_events_total{job="leglock",event="raft_log_lost"}', values: 0x20 1x60}
       - {series: 'leglock_throttle_rejects_total{job="leglock",sender="coordinator"}', values: 0x20 0+1x60}
       - {series: 'leglock_log_stalled{job="leglock"}', values: 0x20 1x60}
+      - {series: 'leglock_venue_min_delay_disproved_shards{job="leglock"}', values: 0x20 1x60}
       - {series: 'leglock_venue_unreachable_shards{job="leglock"}', values: 0x20 1x60}
       - {series: 'leglock_clock_timestamp_seconds{job="leglock"}', values: 0+15x20 0+15x60}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 4m, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 15m, exp_samples: [{labels: "{}", value: 15}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 15m, exp_samples: [{labels: "{}", value: 16}]}
     alert_rule_test:
       - alertname: LeglockVenueFailsGroups
         eval_time: 15m

@@ -105,6 +105,10 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.venue }} does not answer {{ $labels.instance }} within the lock TTL."}
+      - alert: LeglockMinDelayDisproved
+        expr: leglock_venue_min_delay_disproved_shards > 0
+        labels: {severity: critical}
+        annotations: {summary: "A round trip from {{ $labels.instance }} disproved the minOneWayDelayMs of {{ $labels.venue }}."}
       - alert: LeglockClockSkew
         expr: abs(leglock_clock_timestamp_seconds - timestamp(leglock_clock_timestamp_seconds)) > 5
         for: 1m

@@ -295,7 +295,7 @@ abstract class RecoveryCommand implements Callable<Integer> {
       ledgerSet.acceptEmptiedLedgers();
       try (Reconciler reconciler = new Reconciler(shards, ledgerSet)) {
         long outcomeCount = reconciler.scanRanges();
-        Thread.sleep(config.lockTtlMs() + TERMINATION_MS);
+        Thread.sleep(config.computeMaxLockTtlMs() + TERMINATION_MS);
         long differenceCount =
             reconciler.reportDifferences(
                 markets, (id, finding) -> printFinding(markets, id, finding));

@@ -12,6 +12,7 @@ import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.ShardProgress;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -101,6 +102,21 @@ class LeaseRuleTest {
     submitGroup();
     Reserve reserve = (Reserve) script.takeVenueMessages(FAR).get(0);
     assertThat(reserve.earliestArrivalNs()).isEqualTo(firstReserveNs);
+  }
+
+  @Test
+  void reportsADisprovedMinimumDelayUntilItChangesOrTheLeadershipEnds() {
+    AtomicLong disproved =
+        script.lane.getMetrics().getGauge("venue_min_delay_disproved_shards", "venue", "V01");
+    setFarVenue(LeaseTerms.CLUSTER_TTL, 27, 53);
+    setFarVenue(LeaseTerms.CLUSTER_TTL, 27, 56);
+    assertThat(disproved).hasValue(1);
+    setFarVenue(LeaseTerms.CLUSTER_TTL, 26, 56);
+    assertThat(disproved).hasValue(0);
+    setFarVenue(LeaseTerms.CLUSTER_TTL, 29, 56);
+    assertThat(disproved).hasValue(1);
+    script.startNextTerm();
+    assertThat(disproved).hasValue(0);
   }
 
   private void setFarVenue(int ttlMs, int minDelayMs, int roundTripMs) {

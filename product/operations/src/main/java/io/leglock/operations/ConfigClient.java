@@ -197,6 +197,7 @@ public final class ConfigClient {
                         "%s raises clusterVersion to %d: run `leglock cluster finalize-upgrade` instead"
                             .formatted(file, edited.clusterVersion()));
                   }
+                  MinDelayValidator.validateChange(directory, current, edited);
                   return edited;
                 })
             .history();

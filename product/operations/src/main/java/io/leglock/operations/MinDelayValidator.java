@@ -18,7 +18,8 @@ final class MinDelayValidator {
 
   private MinDelayValidator() {}
 
-  static void validateChange(ClusterDirectory directory, ClusterConfig current, ClusterConfig edited) {
+  static void validateChange(
+      ClusterDirectory directory, ClusterConfig current, ClusterConfig edited) {
     List<ProcessConfig> raisedVenues =
         edited.venues().stream()
             .limit(current.venues().size())
@@ -34,9 +35,13 @@ final class MinDelayValidator {
         double roundTripMs = metrics.getOrDefault(SERIES.formatted(venue.name()), 0.0) / 1_000;
         if (roundTripMs > 0 && roundTripMs < 2 * getDelayMs(venue)) {
           throw new IllegalArgumentException(
-              String.format(Locale.ROOT,
+              String.format(
+                  Locale.ROOT,
                   "settings of %s: minOneWayDelayMs is %s, but %s measured a round trip of %.3f ms: expected at most half of that",
-                  venue.name(), getDelayMs(venue), node.name(), roundTripMs));
+                  venue.name(),
+                  getDelayMs(venue),
+                  node.name(),
+                  roundTripMs));
         }
       }
     }

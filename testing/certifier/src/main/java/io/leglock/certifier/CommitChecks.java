@@ -1,9 +1,5 @@
 package io.leglock.certifier;
 
-import io.leglock.protocol.message.commit.Vote;
-import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
-import io.leglock.transport.ActorHost;
 import static io.leglock.certifier.CheckFailure.requireTrue;
 import static io.leglock.certifier.ScriptedCluster.PEER_BALLOT;
 import static io.leglock.certifier.ScriptedCluster.SHARD;
@@ -20,10 +16,14 @@ import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Resolved;
+import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.SessionMessage;
 import io.leglock.protocol.paxos.Ballot;
+import io.leglock.transport.ActorHost;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** The normal path, with duplicated, reordered and stale messages. */
@@ -42,8 +42,13 @@ final class CommitChecks {
             "V5 V10",
             "A repeated message gets the same answer and changes nothing",
             CommitChecks::checkDuplicates),
-        new Check("lease", "V16", "A vote reports no lock start later than the true one, on the clock of its RESERVE", CommitChecks::checkLease),
- new Check( "reordering",
+        new Check(
+            "lease",
+            "V16",
+            "A vote reports no lock start later than the true one, on the clock of its RESERVE",
+            CommitChecks::checkLease),
+        new Check(
+            "reordering",
             "V5",
             "A RESERVE that arrives after its RELEASE is refused",
             CommitChecks::checkReordering),
@@ -95,32 +100,44 @@ final class CommitChecks {
   }
 
   private static void checkLease(ScriptedCluster cluster) {
- Reserve reserve = cluster.createReserve();
- long lockedNs = requireLockStart(cluster, reserve, ActorHost::getNowNs);
- cluster.sendOnlyHeartbeats(100);
- requireLockStart(cluster, copyReserve(reserve, ActorHost.getNowNs(), reserve.clockId()), () -> lockedNs);
- cluster.releaseGroup(reserve.sequence());
+    Reserve reserve = cluster.createReserve();
+    long lockedNs = requireLockStart(cluster, reserve, ActorHost::getNowNs);
+    cluster.sendOnlyHeartbeats(100);
+    requireLockStart(
+        cluster, copyReserve(reserve, ActorHost.getNowNs(), reserve.clockId()), () -> lockedNs);
+    cluster.releaseGroup(reserve.sequence());
 
- LongSupplier otherClockNs = () -> ActorHost.getNowNs() - TimeUnit.MINUTES.toNanos(1);
- Reserve other = copyReserve(cluster.createReserve(), otherClockNs.getAsLong(), reserve.clockId() + 1);
- requireLockStart(cluster, other, otherClockNs);
- cluster.releaseGroup(other.sequence());
- }
+    LongSupplier otherClockNs = () -> ActorHost.getNowNs() - TimeUnit.MINUTES.toNanos(1);
+    Reserve other =
+        copyReserve(cluster.createReserve(), otherClockNs.getAsLong(), reserve.clockId() + 1);
+    requireLockStart(cluster, other, otherClockNs);
+    cluster.releaseGroup(other.sequence());
+  }
 
- /** Returns the value of {@code maxStartNs} after the vote. */
- private static long requireLockStart(ScriptedCluster cluster, Reserve reserve, LongSupplier maxStartNs) {
- GroupMessage answer = cluster.requestAsShard(reserve);
- long limitNs = maxStartNs.getAsLong();
- ScriptedCluster.requireFills(reserve, answer);
- requireTrue(((Vote) answer).lockStartNs() <= limitNs, "a lockStartNs of at most " + limitNs, answer);
- return limitNs;
- }
+  /** Returns the value of {@code maxStartNs} after the vote. */
+  private static long requireLockStart(
+      ScriptedCluster cluster, Reserve reserve, LongSupplier maxStartNs) {
+    GroupMessage answer = cluster.requestAsShard(reserve);
+    long limitNs = maxStartNs.getAsLong();
+    ScriptedCluster.requireFills(reserve, answer);
+    requireTrue(
+        ((Vote) answer).lockStartNs() <= limitNs, "a lockStartNs of at most " + limitNs, answer);
+    return limitNs;
+  }
 
- private static Reserve copyReserve(Reserve source, long earliestArrivalNs, long clockId) {
- return new Reserve(SHARD, source.sequence(), source.order(), source.ttlMs(), earliestArrivalNs, source.leaseLeftMs(), source.venues(), clockId);
- }
+  private static Reserve copyReserve(Reserve source, long earliestArrivalNs, long clockId) {
+    return new Reserve(
+        SHARD,
+        source.sequence(),
+        source.order(),
+        source.ttlMs(),
+        earliestArrivalNs,
+        source.leaseLeftMs(),
+        source.venues(),
+        clockId);
+  }
 
- private static void checkReordering(ScriptedCluster cluster) {
+  private static void checkReordering(ScriptedCluster cluster) {
     Reserve reserve = cluster.createReserve();
     cluster.releaseGroup(reserve.sequence());
     cluster.requireNoYesVote(reserve);

@@ -68,7 +68,7 @@ class CertifierTest {
         "commit | participant.lock.VenueShardState | link.getEpoch() | 0",
         "liquidity | participant.lock.LockTable | nowNs); } liquidity.release(lock.hold, nowNs); | nowNs); }",
         "lease | participant.link.LeaderClock | reserve.getClockId() != clockId | (clockId = reserve.getClockId()) < 0",
-"reordering | participant.voting.ReserveHandler | verdict == Verdict.ABORT | false",
+        "reordering | participant.voting.ReserveHandler | verdict == Verdict.ABORT | false",
         "stale-term | sdk.session.SessionLayer | message.term() < termsByShard[shard] | false",
         "throttle | sdk.session.SessionLayer | message.session() < 0 | unpublishedMessageCount > 0",
         "no-coordinator | participant.lock.Proposal | value = Verdict.ABORT | value = Verdict.COMMIT",

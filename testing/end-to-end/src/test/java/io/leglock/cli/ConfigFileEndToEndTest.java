@@ -15,6 +15,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,32 @@ class ConfigFileEndToEndTest {
     editFile("limits: []", limits);
     assertThat(cluster.tryCommand("cluster apply").stderr()).contains("limits.all: none -> ");
     assertThat(cluster.directory.configFile()).content().contains("revision: 3");
+  }
+
+  @Test
+  void applyChangesTheTtlOfAVenueAndRefusesADisprovedDelay() throws IOException {
+    editFile("- name: V01\n", "- name: V01\n  settings: {minOneWayDelayMs: 1000}\n");
+    cluster.assertCommandError(
+        "cluster apply",
+        "settings of V01: minOneWayDelayMs is 1000.0, but C0 measured a round trip");
+
+    editFile("minOneWayDelayMs: 1000", "lockTtlMs: 20000");
+    cluster.runCommand("cluster apply");
+    Polling.waitUntilClear(
+        CliCluster.TIMEOUT,
+        () -> {
+          cluster.runCommand(
+              "submit --timeout-ms 60000 --account A0001 --leg V00:S0001:BUY:1:101 --leg V01:S0001:BUY:1:101 --id "
+                  + UUID.randomUUID());
+          List<String> lines =
+              cluster
+                  .runCommand("ledger export")
+                  .lines()
+                  .filter(line -> line.contains("\"ttlMs\":20000"))
+                  .toList();
+          assertThat(lines).allMatch(line -> line.contains("\"V01\"") && line.contains("RESERVED"));
+          return lines.isEmpty() ? "no lock has the venue's TTL" : null;
+        });
   }
 
   @Test

@@ -1,9 +1,5 @@
 package io.leglock.venue;
 
-import io.leglock.protocol.message.commit.LeaseTerms;
-import io.leglock.runtime.config.VenueConfig;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.protocol.actor.Actor;
@@ -24,6 +20,7 @@ import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.commit.BallotReply;
 import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Inquiry;
+import io.leglock.protocol.message.commit.LeaseTerms;
 import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Resolved;
@@ -36,6 +33,7 @@ import io.leglock.protocol.message.session.SessionMessage;
 import io.leglock.protocol.message.session.SessionMessageView;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Ballot;
+import io.leglock.runtime.config.VenueConfig;
 import io.leglock.storage.log.MemoryLog;
 import io.leglock.venue.settings.VenueSettings;
 import java.util.ArrayList;
@@ -43,6 +41,8 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SimulatedVenueTest {
   private static final long MS = 1_000_000;
@@ -117,28 +117,30 @@ class SimulatedVenueTest {
   }
 
   @ParameterizedTest
- @CsvSource({"0, 0, 2", "30, 0, 10", "-30, 0, 10", "0, 500000, 10"})
- void lockStartLosesTheFastestDelayUnlessTheClockIsFaulty(int stepMs, int driftPpm, int expectedErrorMs) {
- VenueSettings settings = SETTINGS.withClock(new VenueConfig.Clock(0, driftPpm));
- venue.updateSettings(settings.withLatency(VenueSettings.Latency.NONE).toConfig());
- requestVote(0, nowNs - 2 * MS);
- if (stepMs != 0) {
- venue.getEngine().stepClock(stepMs * MS);
- }
- nowNs += 10 * MS;
- long errorNs = nowNs - requestVote(1, nowNs - 10 * MS).lockStartNs();
- assertThat(errorNs).isBetween(expectedErrorMs * MS, expectedErrorMs * MS + MS / 10);
- }
+  @CsvSource({"0, 0, 2", "30, 0, 10", "-30, 0, 10", "0, 500000, 10"})
+  void lockStartLosesTheFastestDelayUnlessTheClockIsFaulty(
+      int stepMs, int driftPpm, int expectedErrorMs) {
+    VenueSettings settings = SETTINGS.withClock(new VenueConfig.Clock(0, driftPpm));
+    venue.updateSettings(settings.withLatency(VenueSettings.Latency.NONE).toConfig());
+    requestVote(0, nowNs - 2 * MS);
+    if (stepMs != 0) {
+      venue.getEngine().stepClock(stepMs * MS);
+    }
+    nowNs += 10 * MS;
+    long errorNs = nowNs - requestVote(1, nowNs - 10 * MS).lockStartNs();
+    assertThat(errorNs).isBetween(expectedErrorMs * MS, expectedErrorMs * MS + MS / 10);
+  }
 
- @Test
- void reportsItsOwnTtlAndItsMinimumDelayWithoutARestart() {
- venue.updateSettings(SETTINGS.withLeaseTerms(120, 7.5).toConfig());
- venue.onMessage(LEADER, new Logon(0, 1, 1, 0, List.of(), List.of(), List.of(0), 0), nowNs);
- assertThat(runUntilSent(LogonReply.class).leaseTerms()).isEqualTo(new LeaseTerms(120, 7_500));
- assertThat(requestVote(0, nowNs).grantedTtlMs()).isEqualTo(120);
- }
+  @Test
+  void reportsItsOwnTtlAndItsMinimumDelayWithoutARestart() {
+    venue.updateSettings(SETTINGS.withLeaseTerms(120, 7.5).toConfig());
+    venue.onMessage(LEADER, new Logon(0, 1, 1, 0, List.of(), List.of(), List.of(0), 0), nowNs);
+    assertThat(runUntilSent(LogonReply.class).leaseTerms()).isEqualTo(new LeaseTerms(120, 7_500));
+    assertThat(requestVote(0, nowNs).grantedTtlMs()).isEqualTo(120);
+  }
 
- @Test void dropsAMalformedMessageWhenItIsDue() {
+  @Test
+  void dropsAMalformedMessageWhenItIsDue() {
     Encoder fields = new Encoder().write(new SessionMessage(1, 0, new Confirm(0, 127)));
     fields.getBuffer()[SessionMessageView.BODY_OFFSET - 1] = Byte.MAX_VALUE;
 
@@ -150,10 +152,10 @@ class SimulatedVenueTest {
   }
 
   private void reserveLots() {
-assertThat(requestVote(0, 0).refusal()).isNull();
-}
+    assertThat(requestVote(0, 0).refusal()).isNull();
+  }
 
-private Vote requestVote(long sequence, long sentNs) {
+  private Vote requestVote(long sequence, long sentNs) {
     IndexedLeg leg = new IndexedLeg(0, new Leg(0, 3, Side.SELL, 10, 9_975));
     VenueOrder order = new VenueOrder(new GroupId(0, "id-" + sequence), List.of(leg));
     venue.onMessage(

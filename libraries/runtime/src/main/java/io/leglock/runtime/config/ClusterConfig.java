@@ -159,6 +159,14 @@ public record ClusterConfig(
         .toList();
   }
 
+  /** Returns the longest TTL that any venue grants. */
+  public int computeMaxLockTtlMs() {
+    return venues.stream()
+        .mapToInt(
+            venue -> Objects.requireNonNullElse(venue.getVenueConfig().lockTtlMs(), lockTtlMs))
+        .reduce(0, Math::max);
+  }
+
   public boolean usesTls() {
     return tls != null ? tls : !isLoopback();
   }

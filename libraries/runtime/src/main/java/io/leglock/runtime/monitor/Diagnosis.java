@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -98,12 +99,12 @@ public record Diagnosis(
         alerts,
         Alert.Level.ERROR,
         "Venues that do not answer a shard leader within the lock TTL",
-        nodes.stream()
-            .flatMap(
-                node ->
-                    node.listUnreachableVenues().stream()
-                        .map(venue -> Alert.formatProcess(venue, markets) + " from " + node.name()))
-            .toList());
+        listPaths(nodes, NodeStatus::listUnreachableVenues, markets));
+    addAlert(
+        alerts,
+        Alert.Level.ERROR,
+        "Venues whose minOneWayDelayMs is ignored, because a round trip took less than twice that",
+        listPaths(nodes, node -> node.listVenues("venue_min_delay_disproved_shards"), markets));
 
     List<HaltReport> halts = HaltReport.listHalts(replicas, shardCount, markets);
     alerts.addAll(HaltReport.listAlerts(halts));
@@ -151,6 +152,17 @@ public record Diagnosis(
         listLocks(statusesByName, replicas, markets),
         delays,
         StageReport.listStages(statusesByName));
+  }
+
+  /** Names each node with each of the venues that {@code venueLister} returns for it. */
+  private static List<String> listPaths(
+      List<NodeStatus> nodes, Function<NodeStatus, List<String>> venueLister, Markets markets) {
+    return nodes.stream()
+        .flatMap(
+            node ->
+                venueLister.apply(node).stream()
+                    .map(venue -> Alert.formatProcess(venue, markets) + " from " + node.name()))
+        .toList();
   }
 
   private static List<Alert> listTimeAlerts(

@@ -54,8 +54,13 @@ public record NodeStatus(
 
   /** Returns the process names of the venues that do not answer a shard which this node leads. */
   public List<String> listUnreachableVenues() {
+    return listVenues("venue_unreachable_shards");
+  }
+
+  /** Returns the process names of the venues for which {@code gaugeName} is positive. */
+  List<String> listVenues(String gaugeName) {
     return metrics.stream()
-        .filter(sample -> sample.name.equals("venue_unreachable_shards") && sample.value > 0)
+        .filter(sample -> sample.name.equals(gaugeName) && sample.value > 0)
         .map(sample -> sample.labels.getOrDefault("venue", ""))
         .sorted()
         .toList();

@@ -141,6 +141,16 @@ class DiagnosisTest {
   }
 
   @Test
+  void reportsADisprovedMinimumDelay() {
+    metrics.getGauge("venue_min_delay_disproved_shards", "venue", "V01").set(1);
+    assertThat(listAlerts())
+        .singleElement()
+        .extracting(Alert::toString)
+        .asString()
+        .contains("minOneWayDelayMs is ignored", "V01 from C0");
+  }
+
+  @Test
   void recentCountsLeaveTheWindow() {
     try (ProcessMonitor monitor = new ProcessMonitor(metrics)) {
       metrics.getNoLeaderCounter().set(100);

@@ -6,7 +6,6 @@ import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.message.commit.LeaseTerms;
 import io.leglock.protocol.message.commit.VoteView;
 import io.leglock.protocol.metrics.ProbeDelay;
-import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -14,7 +13,6 @@ import java.util.concurrent.TimeUnit;
  * docs/protocol.md has the argument.
  */
 public final class VenueLease {
-  private static final int ROUND_TRIP_SAMPLE_COUNT = 5;
 
   /** A slow clock measures a round trip as shorter by at most 1 part in this many. */
   private static final int DRIFT_DIVISOR = 1_000;
@@ -22,16 +20,16 @@ public final class VenueLease {
   private final LaneContext lane;
   private final int clusterTtlMs;
   private final ProbeDelay pathDelay;
-  private final long[] roundTripsNs = new long[ROUND_TRIP_SAMPLE_COUNT];
-  private final long[] sortedRoundTripsNs = new long[ROUND_TRIP_SAMPLE_COUNT];
-  private long roundTripCount;
-  private long roundTripNs;
+  private final int venue;
+  private final RoundTrips roundTrips;
   private long leaseNs;
 
   /** The venue's {@code minOneWayDelayMs}, which has applied since {@link #statedSinceNs}. */
   private long statedDelayNs;
 
   private long statedSinceNs = Long.MIN_VALUE;
+
+  /** Whether a round trip was shorter than twice {@link #statedDelayNs}. */
   private boolean isDisproved;
 
   /** The stated delay once a round trip agrees with it, and 0 once one disproves it. */
@@ -46,6 +44,8 @@ public final class VenueLease {
     this.pathDelay =
         new ProbeDelay(lane.getMetrics(), ProbeDelay.Kind.NETWORK, NameFormat.VENUE.format(venue));
     this.lane = lane;
+    this.venue = venue;
+    this.roundTrips = new RoundTrips(lane.getMetrics(), venue);
     this.clusterTtlMs = lane.getSettings().lockTtlMs();
     this.leaseNs = lane.getSettings().getLeaseNs();
     this.clockId = lane.getRandom().nextLong();
@@ -58,7 +58,7 @@ public final class VenueLease {
 
   /** Returns the median round trip of the last heartbeats. */
   public long getRoundTripNs() {
-    return roundTripNs;
+    return roundTrips.getMedianNs();
   }
 
   public long getMinDelayNs() {
@@ -67,11 +67,6 @@ public final class VenueLease {
 
   public long getClockId() {
     return clockId;
-  }
-
-  /** Returns whether a round trip was shorter than twice the venue's {@code minOneWayDelayMs}. */
-  public boolean isDisproved() {
-    return isDisproved;
   }
 
   /** Returns when the lease of the lock of a yes {@code vote} ends. */
@@ -97,18 +92,34 @@ public final class VenueLease {
     long delayNs = TimeUnit.MICROSECONDS.toNanos(terms.minOneWayDelayMicros());
     if (delayNs != statedDelayNs) {
       // A logon that was sent before a change may have taken the earlier route.
-      statedSinceNs = roundTripCount == 0 ? logonSentNs : nowNs;
+      statedSinceNs = roundTrips.isEmpty() ? logonSentNs : nowNs;
       statedDelayNs = delayNs;
-      isDisproved = false;
+      setDisproved(false);
       setMinDelay(Math.min(minDelayNs, delayNs));
     }
     long sampleNs = nowNs - logonSentNs;
     if (logonSentNs >= statedSinceNs) {
-      isDisproved |= sampleNs + sampleNs / DRIFT_DIVISOR < 2 * statedDelayNs;
+      setDisproved(isDisproved || sampleNs + sampleNs / DRIFT_DIVISOR < 2 * statedDelayNs);
       setMinDelay(isDisproved ? 0 : statedDelayNs);
     }
-    addRoundTrip(sampleNs);
+    roundTrips.addSample(sampleNs, nowNs);
     pathDelay.recordDelay(sampleNs - 2 * minDelayNs);
+  }
+
+  /** Call it when the leadership ends. */
+  void resetGauges() {
+    setDisproved(false);
+    roundTrips.resetGauge();
+  }
+
+  /** The leaders of all shards on this node share the venue's gauge. */
+  private void setDisproved(boolean value) {
+    if (value != isDisproved) {
+      isDisproved = value;
+      lane.getMetrics()
+          .getGauge("venue_min_delay_disproved_shards", "venue", NameFormat.VENUE.format(venue))
+          .addAndGet(value ? 1 : -1);
+    }
   }
 
   private long computeLeaseNs(int grantedTtlMs) {
@@ -126,13 +137,5 @@ public final class VenueLease {
   private void renewClockId() {
     clockId = lane.getRandom().nextLong();
     clockRenewalNs = lane.getNowNs();
-  }
-
-  private void addRoundTrip(long sampleNs) {
-    roundTripsNs[(int) (roundTripCount++ % ROUND_TRIP_SAMPLE_COUNT)] = sampleNs;
-    int sampleCount = (int) Math.min(roundTripCount, ROUND_TRIP_SAMPLE_COUNT);
-    System.arraycopy(roundTripsNs, 0, sortedRoundTripsNs, 0, sampleCount);
-    Arrays.sort(sortedRoundTripsNs, 0, sampleCount);
-    roundTripNs = sortedRoundTripsNs[sampleCount / 2];
   }
 }

@@ -92,6 +92,7 @@ public final class VenueLinks {
   /** Call it when the leadership ends. */
   public void resetGauges() {
     links.forEach(link -> link.reportUnreachable(false));
+    links.forEach(link -> link.getLease().resetGauges());
   }
 
   private void sendLogons(Consumer<Watermarks> openGroupSource, Predicate<VenueLink> filter) {

@@ -188,7 +188,8 @@ final class LoadedRun {
 
   /** Returns what stayed open, or an empty string. */
   private String awaitQuiescence() {
-    Duration timeout = QUIESCENCE_TIMEOUT.plusMillis(scenario.cluster().lockTtlMs());
+    Duration timeout =
+        QUIESCENCE_TIMEOUT.plusMillis(context.cluster().getConfig().computeMaxLockTtlMs());
     group.beginPhase("quiescence", timeout);
     try {
       Polling.waitUntilClear(

@@ -21,10 +21,17 @@ class DistantVenueScenariosTest {
   @Test
   void otherGroupsLoseNothingToADistantVenue() {
     TimedRun run = runScenario("distant-venue", /* usesVenue= */ false);
-    TimedRun control = runScenario("distant-venue", /* usesVenue= */ false,
-            OVERRIDE + "latency={minMs: 1, medianMs: 4, maxMs: 40}", OVERRIDE + "minOneWayDelayMs=0");
-    assertThat(run.getCommitRatio()).as(run.toString()).isGreaterThan(control.getCommitRatio() - 0.001);
-    assertThat(run.commitLatenciesNs.getMean()).isLessThan(1.02 * control.commitLatenciesNs.getMean());
+    TimedRun control =
+        runScenario(
+            "distant-venue",
+            /* usesVenue= */ false,
+            OVERRIDE + "latency={minMs: 1, medianMs: 4, maxMs: 40}",
+            OVERRIDE + "minOneWayDelayMs=0");
+    assertThat(run.getCommitRatio())
+        .as(run.toString())
+        .isGreaterThan(control.getCommitRatio() - 0.001);
+    assertThat(run.commitLatenciesNs.getMean())
+        .isLessThan(1.02 * control.commitLatenciesNs.getMean());
   }
 
   @Test
@@ -35,13 +42,15 @@ class DistantVenueScenariosTest {
 
   @Test
   void groupsThatCannotMeetTheirLeaseAreRefused() {
-    TimedRun run = runScenario("distant-venue", /* usesVenue= */ true, OVERRIDE + "minOneWayDelayMs=0");
+    TimedRun run =
+        runScenario("distant-venue", /* usesVenue= */ true, OVERRIDE + "minOneWayDelayMs=0");
     assertThat(run.getRefusalRatio()).as(run.toString()).isOne();
   }
 
   @Test
   void disprovedMinimumDelayExtendsNoLease() {
-    TimedRun run = runScenario("distant-venue", /* usesVenue= */ true, OVERRIDE + "minOneWayDelayMs=35");
+    TimedRun run =
+        runScenario("distant-venue", /* usesVenue= */ true, OVERRIDE + "minOneWayDelayMs=35");
     assertThat(run.getRefusalRatio()).as(run.toString()).isOne();
   }
 

@@ -1,6 +1,5 @@
 package io.leglock.harness.load;
 
-import java.util.function.Predicate;
 import static io.leglock.harness.load.Timeline.MILLISECOND_NS;
 import static io.leglock.harness.load.Timeline.SECOND_NS;
 
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
 
@@ -42,7 +42,7 @@ final class TimedRun {
   private final Map<String, Integer> failuresByCause = new TreeMap<>();
   private final int[] commitCounts;
   private Predicate<Group> isScored = group -> true;
-private int offeredCount;
+  private int offeredCount;
   private int refusedCount;
   private int pendingCount;
 
@@ -82,12 +82,12 @@ private int offeredCount;
   }
 
   /** Limits the ratios and the latencies to the groups that {@code filter} accepts. */
- TimedRun setScoredGroups(Predicate<Group> filter) {
- isScored = filter;
- return this;
- }
+  TimedRun setScoredGroups(Predicate<Group> filter) {
+    isScored = filter;
+    return this;
+  }
 
- TimedRun runLoad() {
+  TimedRun runLoad() {
     new PoissonArrivals(
             scenario.workload(),
             scenario.cluster().venueCount(),
@@ -164,8 +164,10 @@ private int offeredCount;
     if (isCommitted && resultOffsetNs >= 0 && resultOffsetNs < durationNs) {
       commitCounts[(int) (resultOffsetNs / COUNT_INTERVAL_NS)]++;
     }
-    if (arrival.offsetNs() < 0 || !isScored.test(arrival.group())) { return; }
-offeredCount++;
+    if (arrival.offsetNs() < 0 || !isScored.test(arrival.group())) {
+      return;
+    }
+    offeredCount++;
     if (isCommitted) {
       commitLatenciesNs.recordValue(resultOffsetNs - arrival.offsetNs());
     } else if (result.status() == GroupStatus.ABORTED) {
