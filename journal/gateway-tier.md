@@ -22,8 +22,7 @@ Other calls get no start timeout at the gateway: it does not know the caller's, 
 
 ## Choosing a gateway
 A random pick spreads clients once, but leaves a restarted or added gateway idle, and a rolling restart piles them on the first nodes. Each client
-therefore orders the gateways by a rendezvous hash, and keeps trying those that it prefers. No standby is kept: it doubles the connections, and a reconnection
-takes less than a failover of a shard.
+therefore orders the gateways by a rendezvous hash, and keeps trying those that it prefers. Only busy clients keep a standby; see [a gateway's crash](gateway-crash.md).
 
 A paused node used to cost its shards an election. Now it also holds the clients of its embedded gateway, so the old detection (an attempt timeout of 500 ms, and a
 Hello timeout of 1 s) would have outlasted the start timeout. A busy client that hears nothing for 100 ms probes, and dials the next gateway after 150 ms more.

@@ -17,7 +17,8 @@ Both use one port, and the role arrives only after the key exchange, which is th
 | A limit on open handshakes | Rejected: a distant or stalled client holds its slot for seconds, and uses no CPU meanwhile. |
 | **A mark in the ClientHello's server name, and a paced queue for the rest** | Chosen. Each queued key exchange is followed by a pause of its own duration. |
 
-Anyone can send the mark. A program that does so skips the queue and can fill the handshake threads, but still takes no time from a lane.
+The mark was first a constant, with which any program could skip the queue. It is now a hash of the venues' CA key, which every server has and no trader gets.
+Penalizing the source address of a false mark was rejected, since servers and clients can share an address.
 
 Dials run on the same threads. Otherwise the clients of a crashed gateway would stall the other clients of their thread while they reconnect.
 
@@ -43,7 +44,7 @@ tick a second, on a grid of 20 ms. A gateway thread visits all its connections o
 ## Distant clients
 
 The 500 ms connect timeout suits servers, where a new attempt replaces TCP's backoff after a partition. A client 520 ms away never connected. Clients and tools now
-wait 2.5 s, and each connection's TCP user timeout grows by six of its round trips.
+wait 2.5 s, and each connection's TCP user timeout grows by six of its round trips. In `experiments/gateway-tier/distant-client`, `submit` connects over 520 ms, moves to its gateway and commits a group in 5.6 s.
 
 ## Wrong guesses
 
@@ -52,6 +53,7 @@ Near the descriptor limit, ending the oldest open handshake seemed enough to let
 
 Netty's `ManualIoEventLoop` does not reject a task after it has terminated. A host that was started on a closed thread waited for ever, so `EventThread` checks for itself.
 
-## Not changed
+## HTTP and FIX
 
-HTTP and FIX still do their handshakes on their own event loops, and at their limits still close a connection of the largest token.
+They still do their handshakes on their own event loops. At a limit they used to close a connection of the largest token. Closing the new socket instead would give no reason, and let idle
+sockets keep everyone out. So a sixteenth of a listener's sockets stays open to connections without a token, which evict only each other, and the limit applies when a token is shown.

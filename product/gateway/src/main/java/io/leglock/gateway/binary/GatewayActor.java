@@ -169,7 +169,8 @@ public final class GatewayActor implements Actor {
       sessions.onHello(client, hello, hasLease(nowNs), nowNs);
       return;
     }
-    ClientRequest request = (ClientRequest) message;
+    // A cast to an interface contends with a node's lanes; see LinkPolicy.isAllowed.
+    ClientRequest request = message instanceof SubmitView view ? view : (ClientRequest) message;
     TraderSession session = sessions.findSession(client);
     if (session == null) {
       sendError(client, request, ErrorCode.UNAUTHENTICATED, "this connection has no valid token");
