@@ -115,7 +115,7 @@ public final class ServerContext implements AutoCloseable {
     clusterLabel = FileLabel.ofCluster(config.clusterId());
     metrics.getGauge("lock_ttl_ms").set(config.lockTtlMs());
     addResource(monitor).watchDiskSpace(dataPath);
-    monitor.watchQuarantines(List.of(dataPath, dataPath.resolve(ARCHIVE_DIRECTORY)));
+    monitor.watchQuarantines(dataPath);
     if (tls != null) {
       monitor.watchCertificates(
           directory.getCertificateFile(self.name()), tls.getServerCredentials());

@@ -1,5 +1,6 @@
 package io.leglock.storage.log;
 
+import io.leglock.storage.disk.Quarantine;
 import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.disk.LockedDirectory;
@@ -69,7 +70,8 @@ public final class FileLog extends SegmentedLog {
    */
   public static FileLog open(Path path, FileLabel label, Runnable wakeUp, DiskFaults faults)
       throws IOException {
-    LockedDirectory directory = LockedDirectory.open(path, faults);
+    Quarantine.finishMove(path);
+LockedDirectory directory = LockedDirectory.open(path, faults);
     try {
       FileLog log =
           new FileLog(

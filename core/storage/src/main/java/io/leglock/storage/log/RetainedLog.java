@@ -1,5 +1,6 @@
 package io.leglock.storage.log;
 
+import java.nio.file.FileSystemException;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.disk.DurableFiles;
@@ -50,7 +51,8 @@ public final class RetainedLog {
   /** Opens the log for its owner. If it has lost all segments, that is recorded first. */
   public FileLog openLog(Runnable wakeUp, DiskFaults faults) throws IOException {
     Path directory = segments.directory();
-    if (endsWithRebuiltSegment()) {
+    Quarantine.finishMove(directory);
+if (endsWithRebuiltSegment()) {
       Quarantine.moveFile(directory, directory + " has lost the segment after a rebuilt one");
     }
     if (!segments.listSegments().isEmpty()) {
@@ -174,8 +176,15 @@ public final class RetainedLog {
     Path link = segments.directory().resolveSibling(file.getFileName());
     Files.deleteIfExists(link);
     if (DurableFiles.exists(file)) {
-      Files.createLink(link, file);
-    }
+try {
+Files.createLink(link, file);
+} catch (FileSystemException e) {
+// The log is on a disk of its own, which no hard link can leave.
+link = file.resolveSibling(file.getFileName() + ".damaged");
+Files.deleteIfExists(link);
+Files.createLink(link, file);
+}
+}
     Quarantine.moveFile(link, file + " " + problem);
   }
 
@@ -268,7 +277,7 @@ public final class RetainedLog {
 
   private boolean isQuarantined() throws IOException {
     Path directory = segments.directory().toAbsolutePath();
-    return Quarantine.listDirectories(directory.resolveSibling("")).stream()
+    return !Quarantine.listDirectories(directory).isEmpty() || Quarantine.listDirectories(directory.resolveSibling("")).stream()
         .anyMatch(quarantine -> Files.exists(quarantine.resolve(directory.getFileName())));
   }
 

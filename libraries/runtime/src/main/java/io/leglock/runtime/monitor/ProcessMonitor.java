@@ -1,5 +1,7 @@
 package io.leglock.runtime.monitor;
 
+import io.leglock.storage.disk.DurableFiles;
+import java.nio.file.Files;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.cluster.OverdueLock;
 import io.leglock.protocol.metrics.Metrics;
@@ -191,15 +193,18 @@ public final class ProcessMonitor implements AutoCloseable {
     repeatEverySecond(new DiskSpaceSampler(directory, metrics)::sampleSpace);
   }
 
-  /** Counts the quarantine directories in {@code parents}, which only an operator deletes. */
-  public void watchQuarantines(List<Path> parents) {
+  /** Counts the quarantine directories in {@code dataDirectory} and its archive and logs, which only an operator deletes. */
+  public void watchQuarantines(Path dataDirectory) {
     repeatEverySecond(
         () -> {
           try {
-            int count = 0;
-            for (Path parent : parents) {
-              count += Quarantine.listDirectories(parent).size();
-            }
+            List<Path> quarantines = Quarantine.listDirectories(dataDirectory);
+int count = quarantines.size();
+for (Path entry : DurableFiles.listEntries(dataDirectory)) {
+if (Files.isDirectory(entry) && Files.isReadable(entry) && !quarantines.contains(entry)) {
+count += Quarantine.listDirectories(entry).size();
+}
+}
             metrics.getGauge("quarantined_files").set(count);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
