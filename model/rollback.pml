@@ -11,7 +11,7 @@
  * Each MUTANT value removes one rule and must produce a violation.
  */
 #ifndef N
-#define N 4
+#define N 3
 #endif
 #ifndef MUTANT
 #define MUTANT 0

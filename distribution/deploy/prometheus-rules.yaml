@@ -5,13 +5,13 @@ groups:
       - record: leglock:group_results:rate1m
         expr: sum by (job) (rate(leglock_groups_committed_total[1m]))
           + sum by (job) (rate(leglock_groups_aborted_total[1m]))
-          + sum by (job) (rate(leglock_groups_refused_total[1m]))
+          + sum by (job) (rate(leglock_groups_refused_total{reason!="VENUE_CLOSED"}[1m]))
       - record: leglock:commit_ratio:rate1m
         expr: sum by (job) (rate(leglock_groups_committed_total[1m])) / leglock:group_results:rate1m
       # On an idle cluster one failure decides a ratio, so each ratio alert needs five.
       - record: leglock:group_failures:increase1m
         expr: sum by (job) (increase(leglock_groups_aborted_total[1m]))
-          + sum by (job) (increase(leglock_groups_refused_total[1m]))
+          + sum by (job) (increase(leglock_groups_refused_total{reason!="VENUE_CLOSED"}[1m]))
       # Omits what a group's terms or an operator's controls cause, as `cluster status` does.
       - record: leglock:cluster_failures:increase1m
         expr: sum by (job) (increase(leglock_groups_aborted_total{reason!~"NO_LIQUIDITY|NET_LIMIT_EXCEEDED|LIMIT_EXCEEDED"}[1m]))

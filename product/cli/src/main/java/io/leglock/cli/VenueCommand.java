@@ -1,7 +1,6 @@
 package io.leglock.cli;
 
 import io.leglock.operations.VenueOperator;
-import io.leglock.protocol.validation.FieldChecks;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.ScheduleConfig;
@@ -53,7 +52,7 @@ public class VenueCommand {
               paramLabel = "TIME",
               description = "Such as 2027-01-11T09:30-05:00 (default: until `venue open`).")
           @Nullable String until) {
-    if (until != null && !FieldChecks.parseTime("--until", until).isAfter(Instant.now())) {
+    if (until != null && !ScheduleConfig.parseTime("--until", until).isAfter(Instant.now())) {
       throw new IllegalArgumentException("--until " + until + " has passed: expected a later time");
     }
     ClusterConfig config = target.changeSchedules(entry -> entry.withClosure(until == null, until));

@@ -1,9 +1,9 @@
 package io.leglock.storage.log;
 
-import io.leglock.storage.disk.Quarantine;
 import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.disk.LockedDirectory;
+import io.leglock.storage.disk.Quarantine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -71,7 +71,7 @@ public final class FileLog extends SegmentedLog {
   public static FileLog open(Path path, FileLabel label, Runnable wakeUp, DiskFaults faults)
       throws IOException {
     Quarantine.finishMove(path);
-LockedDirectory directory = LockedDirectory.open(path, faults);
+    LockedDirectory directory = LockedDirectory.open(path, faults);
     try {
       FileLog log =
           new FileLog(

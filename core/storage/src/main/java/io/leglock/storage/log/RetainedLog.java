@@ -1,6 +1,5 @@
 package io.leglock.storage.log;
 
-import java.nio.file.FileSystemException;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.disk.DurableFiles;
@@ -10,6 +9,7 @@ import io.leglock.storage.disk.Quarantine;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -52,7 +52,7 @@ public final class RetainedLog {
   public FileLog openLog(Runnable wakeUp, DiskFaults faults) throws IOException {
     Path directory = segments.directory();
     Quarantine.finishMove(directory);
-if (endsWithRebuiltSegment()) {
+    if (endsWithRebuiltSegment()) {
       Quarantine.moveFile(directory, directory + " has lost the segment after a rebuilt one");
     }
     if (!segments.listSegments().isEmpty()) {
@@ -176,15 +176,15 @@ if (endsWithRebuiltSegment()) {
     Path link = segments.directory().resolveSibling(file.getFileName());
     Files.deleteIfExists(link);
     if (DurableFiles.exists(file)) {
-try {
-Files.createLink(link, file);
-} catch (FileSystemException e) {
-// The log is on a disk of its own, which no hard link can leave.
-link = file.resolveSibling(file.getFileName() + ".damaged");
-Files.deleteIfExists(link);
-Files.createLink(link, file);
-}
-}
+      try {
+        Files.createLink(link, file);
+      } catch (FileSystemException e) {
+        // The log is on a disk of its own, which no hard link can leave.
+        link = file.resolveSibling(file.getFileName() + ".damaged");
+        Files.deleteIfExists(link);
+        Files.createLink(link, file);
+      }
+    }
     Quarantine.moveFile(link, file + " " + problem);
   }
 
@@ -277,8 +277,9 @@ Files.createLink(link, file);
 
   private boolean isQuarantined() throws IOException {
     Path directory = segments.directory().toAbsolutePath();
-    return !Quarantine.listDirectories(directory).isEmpty() || Quarantine.listDirectories(directory.resolveSibling("")).stream()
-        .anyMatch(quarantine -> Files.exists(quarantine.resolve(directory.getFileName())));
+    return !Quarantine.listDirectories(directory).isEmpty()
+        || Quarantine.listDirectories(directory.resolveSibling("")).stream()
+            .anyMatch(quarantine -> Files.exists(quarantine.resolve(directory.getFileName())));
   }
 
   private boolean isUnlabelled(MarkerFile marker) throws IOException {

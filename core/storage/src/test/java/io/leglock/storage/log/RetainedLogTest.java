@@ -107,33 +107,33 @@ class RetainedLogTest {
   }
 
   @Test
-void quarantinesALogOnAnotherDiskInsideItsDirectory() throws IOException {
-Path otherDisk = Files.move(directory, root.resolve("other-disk"));
-Files.createSymbolicLink(directory, otherDisk);
+  void quarantinesALogOnAnotherDiskInsideItsDirectory() throws IOException {
+    Path otherDisk = Files.move(directory, root.resolve("other-disk"));
+    Files.createSymbolicLink(directory, otherDisk);
 
-Quarantine.moveFile(directory, "the test damaged it");
-openLog().close();
+    Quarantine.moveFile(directory, "the test damaged it");
+    openLog().close();
 
-assertThat(directory).isSymbolicLink();
-assertThat(otherDisk.resolve("corrupt-0").resolve(getSegmentPath(1).getFileName())).exists();
-assertThat(Quarantine.listDirectories(otherDisk)).hasSize(1);
-assertThat(getSegmentPath(1)).doesNotExist();
-assertThat(retained.wasEmptied()).isTrue();
-}
+    assertThat(directory).isSymbolicLink();
+    assertThat(otherDisk.resolve("corrupt-0").resolve(getSegmentPath(1).getFileName())).exists();
+    assertThat(Quarantine.listDirectories(otherDisk)).hasSize(1);
+    assertThat(getSegmentPath(1)).doesNotExist();
+    assertThat(retained.wasEmptied()).isTrue();
+  }
 
-@Test
-void finishesAnInterruptedQuarantineBeforeItOpensTheRemainingSegments() throws IOException {
-Path staging = Files.createDirectory(directory.resolve("corrupt-staging"));
-Files.move(getSegmentPath(0), staging.resolve(getSegmentPath(0).getFileName()));
+  @Test
+  void finishesAnInterruptedQuarantineBeforeItOpensTheRemainingSegments() throws IOException {
+    Path staging = Files.createDirectory(directory.resolve("corrupt-staging"));
+    Files.move(getSegmentPath(0), staging.resolve(getSegmentPath(0).getFileName()));
 
-openLog().close();
+    openLog().close();
 
-assertThat(directory.resolve("corrupt-0").resolve(getSegmentPath(1).getFileName())).exists();
-assertThat(getSegmentPath(1)).doesNotExist();
-assertThat(retained.wasEmptied()).isTrue();
-}
+    assertThat(directory.resolve("corrupt-0").resolve(getSegmentPath(1).getFileName())).exists();
+    assertThat(getSegmentPath(1)).doesNotExist();
+    assertThat(retained.wasEmptied()).isTrue();
+  }
 
-private void waitUntilScrubFindsDamage(FileLog log) {
+  private void waitUntilScrubFindsDamage(FileLog log) {
     AtomicLong damagedFileCount = new AtomicLong();
     try (LogScrubber scrubber = new LogScrubber(damagedFileCount)) {
       scrubber.addLog(log, retained);

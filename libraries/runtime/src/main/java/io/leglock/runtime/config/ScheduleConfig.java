@@ -81,6 +81,15 @@ public record ScheduleConfig(
     return parseSchedule(closed, closedUntil, timeZone, hours, days, holidays);
   }
 
+  /** Parses an ISO 8601 time, also with a space before the hour or an offset such as -0500. */
+  public static Instant parseTime(String field, String text) {
+    return FieldChecks.parseTime(
+        field,
+        text.strip()
+            .replaceFirst("^([0-9-]{10}) ", "$1T")
+            .replaceFirst("(:[0-9]{2}) ?([+-][0-9]{2})([0-9]{2})$", "$1$2:$3"));
+  }
+
   /** An empty list could mean both "never" and "always". */
   private static void requireNotEmpty(String field, @Nullable List<String> values) {
     if (values != null && values.isEmpty()) {
@@ -121,7 +130,7 @@ public record ScheduleConfig(
     if (text == null) {
       return VenueSchedule.NOT_CLOSED;
     }
-    Instant time = FieldChecks.parseTime("closedUntil", text.strip());
+    Instant time = parseTime("closedUntil", text);
     if (time.isBefore(Instant.EPOCH) || time.isAfter(MAX_TIME)) {
       throw new IllegalArgumentException("closedUntil " + text + " is outside 1970 to 2099");
     }

@@ -1,12 +1,11 @@
 package io.leglock.runtime.monitor;
 
-import io.leglock.storage.disk.DurableFiles;
-import java.nio.file.Files;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.cluster.OverdueLock;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.storage.disk.DurableFiles;
 import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.disk.Quarantine;
 import io.leglock.storage.log.FileLog;
@@ -16,6 +15,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -193,18 +193,23 @@ public final class ProcessMonitor implements AutoCloseable {
     repeatEverySecond(new DiskSpaceSampler(directory, metrics)::sampleSpace);
   }
 
-  /** Counts the quarantine directories in {@code dataDirectory} and its archive and logs, which only an operator deletes. */
+  /**
+   * Counts the quarantine directories in {@code dataDirectory} and its archive and logs, which only
+   * an operator deletes.
+   */
   public void watchQuarantines(Path dataDirectory) {
     repeatEverySecond(
         () -> {
           try {
             List<Path> quarantines = Quarantine.listDirectories(dataDirectory);
-int count = quarantines.size();
-for (Path entry : DurableFiles.listEntries(dataDirectory)) {
-if (Files.isDirectory(entry) && Files.isReadable(entry) && !quarantines.contains(entry)) {
-count += Quarantine.listDirectories(entry).size();
-}
-}
+            int count = quarantines.size();
+            for (Path entry : DurableFiles.listEntries(dataDirectory)) {
+              if (Files.isDirectory(entry)
+                  && Files.isReadable(entry)
+                  && !quarantines.contains(entry)) {
+                count += Quarantine.listDirectories(entry).size();
+              }
+            }
             metrics.getGauge("quarantined_files").set(count);
           } catch (IOException e) {
             throw new UncheckedIOException(e);

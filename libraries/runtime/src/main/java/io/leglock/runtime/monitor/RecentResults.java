@@ -32,6 +32,8 @@ record RecentResults(RecentCounts counts) {
     counts
         .sumByLabel("groups_refused", "cause")
         .forEach((cause, count) -> failuresByCause.merge(cause, count, Long::sum));
+    // Clients keep sending to a venue that closes every night.
+    failuresByCause.remove("VENUE_CLOSED");
     long failureCount = sumValues(failuresByCause);
     long commitCount = sumValues(counts.sumByLabel("groups_committed", ""));
     long percent = 100 * commitCount / Math.max(1, commitCount + failureCount);

@@ -36,6 +36,7 @@ class ScheduleConfigTest {
           days: [MON, tues, Wed-Fri]                   | 2027-01-09T05:00Z | 2027-01-11T05:00Z | 2027-01-16T05:00Z
           days: [Mon-Fri], holidays: [2027-01-11]      | 2027-01-09T05:00Z | 2027-01-12T05:00Z | 2027-01-16T05:00Z
           holidays: [20271224]                         | 2027-01-09T05:00Z | 2027-01-09T05:00Z | 2027-12-24T05:00Z
+          days: [Fri], closedUntil: 2027-01-08 15:00-0500 | 2027-01-01T12:00Z | 2027-01-08T20:00Z | 2027-01-09T05:00Z
           days: [Fri], closedUntil: 2027-01-08T20:00Z  | 2027-01-01T12:00Z | 2027-01-08T20:00Z | 2027-01-09T05:00Z
           """)
   void findsTheNextOpenInterval(String fields, String time, String opening, String closing) {

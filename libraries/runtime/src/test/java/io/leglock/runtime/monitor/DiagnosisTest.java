@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.protocol.cluster.OverdueLock;
 import io.leglock.protocol.cluster.ShardStatus;
+import io.leglock.protocol.cluster.VenueClosure;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.market.TradingStatus;
@@ -271,6 +272,31 @@ class DiagnosisTest {
     metrics.getCounter("groups_refused", "reason", reason, "cause", reason).set(100);
 
     assertThat(listAlerts()).map(Alert::level).containsExactly(Alert.Level.WARNING);
+  }
+
+  @Test
+  void raisesNoAlertForTheRefusalsOfAClosedVenue() {
+    metrics
+        .getCounter("groups_refused", "reason", "VENUE_CLOSED", "cause", "VENUE_CLOSED")
+        .set(100);
+
+    assertThat(listAlerts()).isEmpty();
+  }
+
+  @Test
+  void venueIsClosedOnceEveryShardHasFinishedWithIt() {
+    ShardStatus[] replicas = new ShardStatus[3];
+    for (int shard = 0; shard < replicas.length; shard++) {
+      replicas[shard] =
+          ShardStatus.ofOpening(shard, 0)
+              .withVenueClosures(
+                  List.of(new VenueClosure(0, true, null), new VenueClosure(1, shard > 0, "time")));
+    }
+
+    assertThat(analyzeReplicas(replicas).closedVenues())
+        .containsExactly(
+            new ClosedVenue("V00", ClosedVenue.State.CLOSED, null),
+            new ClosedVenue("V01", ClosedVenue.State.CLOSING, "time"));
   }
 
   /** The cluster has three shards. */

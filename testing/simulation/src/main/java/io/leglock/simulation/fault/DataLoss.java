@@ -105,6 +105,9 @@ public final class DataLoss {
       context.metrics().countEvent("loss_with_lagging_voter");
       CoordinatorProcess laggingNode = random.pickElement(cluster.listReplicas(shard));
       restoredNodes.remove(laggingNode);
+      // Its log gets longer than the copies, so that it wins the election.
+      liveness.awaitNewCommits(List.of(shard), openVenues);
+      context.scheduler().runFor(1_000 * MILLISECOND_NS);
       reconnection = faults.cutLinks(List.of(laggingNode), cluster.listProcesses());
     } else if (random.nextBoolean()) {
       openVenues = drawVenues(venues);

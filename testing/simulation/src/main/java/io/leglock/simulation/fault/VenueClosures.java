@@ -4,6 +4,7 @@ import static io.leglock.simulation.runtime.Scheduler.MILLISECOND_NS;
 import static io.leglock.simulation.runtime.Scheduler.SECOND_NS;
 
 import io.leglock.protocol.message.MessageType;
+import io.leglock.protocol.paxos.Witnesses;
 import io.leglock.simulation.cluster.Cluster;
 import io.leglock.simulation.cluster.CoordinatorProcess;
 import io.leglock.simulation.cluster.VenueProcess;
@@ -42,22 +43,27 @@ public final class VenueClosures {
     if (random.nextBoolean()) {
       changeVenuesDuringFaults();
     }
-    List<VenueProcess> openVenues = drawVenues(0);
+    List<VenueProcess> openVenues =
+        random.nextBoolean() ? drawVenues() : listVenuesWithoutWitness();
     liveness.awaitOpenVenues(openVenues);
     List<VenueProcess> closedVenues = new ArrayList<>(cluster.getVenues());
     closedVenues.removeAll(openVenues);
-    if (random.nextBoolean()) {
-      loseReleaseOfOneVenueGroup(openVenues);
-    }
+    loseReleaseOfOneVenueGroup(openVenues);
     closedVenues.forEach(faults::crashNode);
     loseReleaseOfOneVenueGroup(openVenues);
     restartWithOneDeadVenue(openVenues);
     cluster.setOpenVenues(cluster.getVenues());
   }
 
-  private List<VenueProcess> drawVenues(int minCount) {
-    return random.pickElements(
-        cluster.getVenues(), random.nextInt(minCount, cluster.getVenues().size() + 1));
+  private List<VenueProcess> drawVenues() {
+    return random.pickElements(cluster.getVenues(), random.nextInt(cluster.getVenues().size() + 1));
+  }
+
+  /** Omits the default witness of the venue that may lose its disk. */
+  private List<VenueProcess> listVenuesWithoutWitness() {
+    int witness =
+        Witnesses.findWitness(faults.getUnreliableVenue().getIndex(), cluster.getVenues().size());
+    return cluster.getVenues().stream().filter(venue -> venue.getIndex() != witness).toList();
   }
 
   private void changeVenuesDuringFaults() {
@@ -67,7 +73,7 @@ public final class VenueClosures {
         .repeatWhile(
             () -> isChangingVenues,
             () -> random.nextLong(SECOND_NS),
-            () -> cluster.setOpenVenues(drawVenues(0)));
+            () -> cluster.setOpenVenues(drawVenues()));
     new RandomFaults(cluster, workload, faults).runPhase();
     isChangingVenues = false;
     cluster.setOpenVenues(cluster.getVenues());
@@ -85,7 +91,7 @@ public final class VenueClosures {
     workload.submitToVenues(0, List.of(venue), result -> {});
     context.scheduler().runFor(random.nextLong(100 * MILLISECOND_NS));
     venue.takeBackup();
-    context.scheduler().runFor(random.nextLong(SECOND_NS));
+    context.scheduler().runFor(random.nextLong(2 * SECOND_NS));
     faults.replaceDisk(venue, /* isEmpty= */ random.nextBoolean());
     confirmDelivery.run();
     reportDelivery.run();

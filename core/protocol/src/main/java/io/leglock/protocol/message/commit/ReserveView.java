@@ -22,10 +22,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * {@link GroupKeyLayout}  ttlMs:i32  earliestArrivalNs:i64  leaseLeftMs:i32  legMask:u16
- * venueCount:u16  clockId:i64
+ * venueCount:u8  hasWitness:u8  clockId:i64
  * {@link IdLayout}
  * a {@link LegLayout} for each bit of legMask, which is the leg's index in its group
  * venue:u16 for each participant
+ * witness + 1:u16 if hasWitness is 1
  * </pre>
  */
 public final class ReserveView implements GroupMessage {
