@@ -3,7 +3,6 @@ package io.leglock.coordinator;
 import io.leglock.coordinator.leader.LeaderMetrics;
 import io.leglock.coordinator.path.TunnelNetwork;
 import io.leglock.coordinator.state.ShardState;
-import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.access.PolicySource;
@@ -48,12 +47,10 @@ import org.jspecify.annotations.Nullable;
  * authorized requests to the shards. Traders connect to gateways.
  */
 final class ClientConnections {
-  /** {@code callers} has, by name, the valid tokens that the connection has forwarded. */
-  private record Credential(String token, Grant grant, Map<String, Caller> callers) {}
-
-  private record Caller(String tokenHash, Grant grant) {}
+  private record Credential(String token, Grant grant, ForwardedTokens callers) {}
 
   private final LaneContext lane;
+  private final ForwardedTokens noCallers = new ForwardedTokens();
   private final Int2ObjectHashMap<ShardReplica> shards;
   private final Map<Address, Credential> credentials = new HashMap<>();
 
@@ -74,14 +71,12 @@ final class ClientConnections {
     } else if (credential == null) {
       requester.sendError(ErrorCode.UNAUTHENTICATED, "this connection has no valid token");
     } else if (request instanceof ForwardedRequest forwarded) {
-      String tokenHash = AccessPolicy.hashToken(forwarded.token());
-      Grant caller = lane.policy.grantsByTokenHash().get(tokenHash);
+      Grant caller = credential.callers().addToken(forwarded.token(), lane.policy);
       if (caller == null) {
         // The gateway may have a new token before this node, so its client tries again.
         requester.sendError(ErrorCode.NO_QUORUM, "the node does not know the token");
       } else {
-        credential.callers().put(caller.name(), new Caller(tokenHash, caller));
-        serveRequest(requester, caller, Map.of(), forwarded.body());
+        serveRequest(requester, caller, noCallers, forwarded.body());
       }
     } else {
       serveRequest(requester, credential.grant(), credential.callers(), request);
@@ -124,7 +119,7 @@ final class ClientConnections {
   }
 
   private void serveRequest(
-      Requester requester, Grant grant, Map<String, Caller> callers, ClientRequest received) {
+      Requester requester, Grant grant, ForwardedTokens callers, ClientRequest received) {
     ClientRequest request = received;
     try {
       // An envelope's body is a record, whose ID can be too long to encode again.
@@ -161,18 +156,7 @@ final class ClientConnections {
   void refreshGrants() {
     new HashMap<>(credentials)
         .forEach((client, credential) -> applyToken(client, credential.token()));
-    credentials.values().forEach(credential -> refreshCallers(credential.callers()));
-  }
-
-  private void refreshCallers(Map<String, Caller> callers) {
-    List<Caller> previous = List.copyOf(callers.values());
-    callers.clear();
-    for (Caller caller : previous) {
-      Grant grant = lane.policy.grantsByTokenHash().get(caller.tokenHash());
-      if (grant != null) {
-        callers.put(grant.name(), new Caller(caller.tokenHash(), grant));
-      }
-    }
+    credentials.values().forEach(credential -> credential.callers().applyPolicy(lane.policy));
   }
 
   /** Sends the topology without waiting for each client's next Hello. */
@@ -217,12 +201,13 @@ final class ClientConnections {
     Credential previous = credentials.get(client);
     credentials.put(
         client,
-        new Credential(token, grant, previous == null ? new HashMap<>() : previous.callers()));
+        new Credential(
+            token, grant, previous == null ? new ForwardedTokens() : previous.callers()));
     return true;
   }
 
   private void routeRequest(
-      Requester requester, Grant grant, Map<String, Caller> callers, ClientRequest request) {
+      Requester requester, Grant grant, ForwardedTokens callers, ClientRequest request) {
     Catalog catalog = lane.topology.catalog();
     if (request instanceof SubmitView submit) {
       if (isPolicyExpired()) {
@@ -323,19 +308,21 @@ final class ClientConnections {
       ShardReplica shard,
       Requester requester,
       Grant grant,
-      Map<String, Caller> callers,
+      ForwardedTokens callers,
       SubmitView submit) {
     String tokenName = submit.getTokenName();
     if (grant.gateway()) {
-      Caller caller = callers.get(tokenName);
       GroupKey id = submit.getGroup().id();
+      if (callers.allowsAccount(tokenName, id.account())) {
+        shard.submitGroup(requester, submit);
+        return;
+      }
+      Grant caller = callers.findGrant(tokenName);
       if (caller == null) {
         // The gateway tries again, with the token.
         redirectSubmission(requester, grant, id);
-      } else if (caller.grant().allowsAccount(id.account())) {
-        shard.submitGroup(requester, submit);
       } else {
-        sendAccountError(requester, caller.grant(), id);
+        sendAccountError(requester, caller, id);
       }
     } else if (tokenName.isEmpty()) {
       shard.submitGroup(requester, submit.setTokenName(grant.name()));

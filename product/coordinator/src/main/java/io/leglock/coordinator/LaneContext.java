@@ -46,6 +46,8 @@ public final class LaneContext {
    */
   private final Map<String, Grant> grantsByTokenName = new HashMap<>();
 
+  private final AllowedTokenCache unrevokedTokens = new AllowedTokenCache();
+
   /** {@link AccessPolicy#getLimits} is a linear search, and a policy can list every account. */
   private final Int2ObjectHashMap<AccountLimits> limitsByAccount = new Int2ObjectHashMap<>();
 
@@ -190,13 +192,21 @@ public final class LaneContext {
                     next.grantsByTokenHash()
                         .getOrDefault(hash, new Grant(grant.name(), List.of(), false))));
     next.grantsByTokenHash().values().forEach(grant -> grantsByTokenName.put(grant.name(), grant));
+    unrevokedTokens.clear();
     policy = next;
   }
 
   /** Returns false for an unknown name, since a gateway can have a new token before this node. */
   public boolean isRevoked(String tokenName, int account) {
+    if (unrevokedTokens.containsToken(tokenName, account)) {
+      return false;
+    }
     Grant grant = grantsByTokenName.get(tokenName);
-    return grant != null && !grant.allowsAccount(account);
+    if (grant != null && grant.allowsAccount(account)) {
+      unrevokedTokens.addToken(tokenName, account);
+      return false;
+    }
+    return grant != null;
   }
 
   public VenueHours getVenueHours() {
