@@ -34,6 +34,9 @@ nothing to a failover.
   implied there: a committed config, the venues' reports, and no contrary evidence.
 - *A departed node learns of its departure from a later revision.* Its peers used to renew its lease until then. Now it has
   none, and reported an unconfirmed config. A reply with the same revision tells it too.
+- *This deletes about a thousand lines.* The change deleted 1,071 lines of shipped code and added 1,191, and the shards' side about 200 more.
+  The old quorum rules were only about 400 of them. Fetching, rollback evidence, venue reports and departed nodes all stay, and
+  the split of `ConfigFollower` (500 lines, now 95) into seven classes added headers and imports.
 - *The simulation catches a read without a quorum.* 300 seeds did not: a cut-off leader resigns long before a change completes. The
   Spin model and a unit test have that rule.
 

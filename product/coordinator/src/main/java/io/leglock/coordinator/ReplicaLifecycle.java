@@ -66,6 +66,7 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
   private @Nullable Replica replica;
 
   private @Nullable ShardLeader leader;
+  private long proposedConfigRevision;
   private boolean caughtUp;
   private Leadership leadership = Leadership.NONE;
   private long nextDamagedTermNs = Long.MIN_VALUE;
@@ -260,7 +261,11 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
    */
   void proposeConfig(LoggedConfig config) {
     if (leader != null) {
-      leader.proposeConfig(config);
+      // Repetitions would queue up while the log is full.
+      if (config.revision() > proposedConfigRevision) {
+        proposedConfigRevision = config.revision();
+        leader.proposeConfig(config);
+      }
     } else if (replica != null && leadership != Leadership.NONE) {
       tryProposeAlone(replica, new Command.SetConfigVersion(config));
     }
@@ -381,6 +386,7 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
   @Override
   public void onLeadershipAcquired(int term) {
     leadership = Leadership.LEADING;
+    proposedConfigRevision = 0;
     configReader.startRead(Objects.requireNonNull(replica));
     if (!archive.isIntact()) {
       nextDamagedTermNs = lane.nowNs + DAMAGED_TERM_INTERVAL_NS;

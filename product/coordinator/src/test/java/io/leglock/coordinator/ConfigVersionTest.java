@@ -38,6 +38,7 @@ class ConfigVersionTest {
   void ignoresAnEarlierRevisionAndKeepsTheLastInASnapshot() {
     script.electLeader();
     commitConfig(CONFIG);
+    script.electLeader();
     commitConfig(new LoggedConfig(8, "earlier", 6));
 
     ScriptedShard follower = new ScriptedShard();

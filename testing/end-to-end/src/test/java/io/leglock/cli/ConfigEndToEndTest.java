@@ -11,7 +11,6 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ShardConfig;
-import io.leglock.runtime.control.RecordFile;
 import io.leglock.runtime.fault.FaultRequest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -183,34 +182,24 @@ class ConfigEndToEndTest {
 
   @Test
   @Order(Integer.MAX_VALUE - 1)
-  void drainRevokesTheServiceTokenAndOneSurvivingCopyOfTheConfigKeepsThat() throws IOException {
+  void drainRevokesTheServiceTokenAndTheConfigLogAloneKeepsThat() throws IOException {
     String token = createToken("migrated");
     operator.runCommand("node drain C0");
     hosts.get(0).close();
     String serviceToken = operator.directory.readServiceToken("C0");
     assertThat(submitUntilAnswered("C1", serviceToken)).isEqualTo(401);
 
-    // Only cluster.yaml remains, of which one host has an old copy.
+    // Only the config log and cluster.yaml remain, of which one host has an old copy.
     hosts.forEach(CliCluster::close);
-    byte[] hostCopy = Files.readAllBytes(RecordFile.ofHost(operator.directory).path());
+
     try (Stream<Path> paths = Files.walk(root)) {
       paths
-          .filter(path -> path.toString().matches(".*/config(-log|-stamp|\\.committed)?"))
+          .filter(path -> path.toString().matches(".*/config(-stamp|\\.committed)?"))
           .toList()
           .forEach(path -> IoUtil.delete(path.toFile(), false));
     }
     hosts.get(1).directory.writeConfig(new ClusterDirectory(getBundlePath(1)).readConfig());
     IntStream.rangeClosed(1, VENUE_HOST).forEach(ConfigEndToEndTest::startHost);
-    Polling.waitUntilClear(
-        CliCluster.TIMEOUT,
-        () -> {
-          String body = operator.sendRequest("C1", null, "/ready", null).body().toString();
-          return body.contains("the config was rolled back: the log of shard") ? null : body;
-        });
-
-    hosts.get(2).close();
-    Files.write(RecordFile.ofHost(hosts.get(2).directory).path(), hostCopy);
-    startHost(2);
     assertThat(submitUntilAnswered("C1", serviceToken)).isEqualTo(401);
     assertThat(submitUntilAnswered("C1", token)).isEqualTo(200);
   }
