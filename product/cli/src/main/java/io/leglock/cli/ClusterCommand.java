@@ -29,7 +29,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "cluster",
     description = "Creates, starts, inspects and stops a cluster.",
-    subcommands = WaiveCommand.class)
+    subcommands = {WaiveCommand.class, ResumeCommand.class})
 final class ClusterCommand {
 
   @Command(

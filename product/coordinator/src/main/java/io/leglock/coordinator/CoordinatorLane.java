@@ -1,7 +1,6 @@
 package io.leglock.coordinator;
 
 import io.leglock.consensus.Replica;
-import io.leglock.consensus.ReplicaHost;
 import io.leglock.consensus.raft.RaftReplicaHost;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.actor.Actor;
@@ -38,7 +37,7 @@ public final class CoordinatorLane implements Actor {
   private static final long MAINTENANCE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final LaneContext context;
-  private final ReplicaHost replicaHost;
+  private final RaftReplicaHost replicaHost;
   private final IntFunction<ShardArchive> archiveOpener;
   private final Int2ObjectHashMap<ShardReplica> shards = new Int2ObjectHashMap<>(8, 0.5f, false);
   private final ClientConnections clients;
@@ -129,6 +128,11 @@ public final class CoordinatorLane implements Actor {
   /** Hands every present and future leadership of this lane to another node. */
   public void beginShutdown() {
     context.shuttingDown = true;
+  }
+
+  /** Only the lane's thread may call the result. */
+  public RaftReplicaHost getReplicaHost() {
+    return replicaHost;
   }
 
   /** While it is set, leaders defer planned handovers to this lane. Any thread may call this. */

@@ -14,6 +14,7 @@ import io.leglock.runtime.config.YamlFiles;
 import io.leglock.runtime.control.Moves;
 import io.leglock.runtime.control.RecordFile;
 import io.leglock.runtime.fault.FaultRequest;
+import io.leglock.runtime.http.ResumeRequest;
 import io.leglock.runtime.monitor.NodeStatus;
 import io.leglock.storage.disk.FileLabel;
 import java.io.IOException;
@@ -122,6 +123,12 @@ public final class AdminClient {
 
   public void injectFault(String name, FaultRequest request) throws IOException {
     sendCommand(name, FaultRequest.PATH, YamlFiles.formatValue(request));
+  }
+
+  /** Ends the wait of node {@code name} for the dead nodes of {@code request}. */
+  public ResumeRequest.Reply resumeNode(String name, ResumeRequest request) throws IOException {
+    byte[] reply = sendCommand(name, ResumeRequest.PATH, YamlFiles.formatValue(request));
+    return JSON.readValue(reply, ResumeRequest.Reply.class);
   }
 
   /**

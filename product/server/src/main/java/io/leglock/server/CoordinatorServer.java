@@ -9,6 +9,7 @@ import io.leglock.gateway.binary.BinaryGateway;
 import io.leglock.gateway.http.HttpGateway;
 import io.leglock.gateway.stream.FeedHub;
 import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.LoggedConfig;
 import io.leglock.protocol.cluster.ShardStatus;
@@ -21,6 +22,7 @@ import io.leglock.runtime.config.ShardConfig;
 import io.leglock.runtime.control.ConfigService;
 import io.leglock.runtime.control.NodeShards;
 import io.leglock.runtime.http.NodeInfo;
+import io.leglock.runtime.http.ResumeRequest;
 import io.leglock.runtime.warmup.IdleWarmUp;
 import io.leglock.server.warmup.FollowerWarmUp;
 import io.leglock.server.warmup.GatewayWarmUp;
@@ -64,6 +66,7 @@ final class CoordinatorServer implements Server, NodeShards {
 
   private final List<ServerContext.HostedActor<CoordinatorLane>> lanes = new ArrayList<>();
 
+  private final ReplicaHosts replicaHosts = new ReplicaHosts();
   private final FeedHub feedHub;
   private final BinaryGateway gateway;
   private final IdleWarmUp idleWarmUp;
@@ -139,6 +142,12 @@ final class CoordinatorServer implements Server, NodeShards {
     Map<String, NodeInfo.AdminHandler> configRoutes =
         configService.startNode(server.node, context.openLog("config-log", configHost), server);
     server.runOnLanes(lane -> lane.setConfigReadListener(configService::queueShardRead));
+    server.lanes.forEach(
+        lane ->
+            server.replicaHosts.addHost(
+                lane.host()::execute, lane.actor().getReplicaHost(), shard -> "shard " + shard));
+    server.replicaHosts.addHost(
+        configHost::execute, configService.getReplicaHost(), generation -> "the config log");
     LeglockClient client = context.connectClient();
     if (context.self.fixPort() != 0) {
       GatewayServer.startFix(
@@ -147,7 +156,7 @@ final class CoordinatorServer implements Server, NodeShards {
     context.addResource(
         HttpGateway.startCoordinator(
             context.createHttpSettings(context.self.httpPort()),
-            context.registerServer(server, configRoutes),
+            server.addResumeRoute(context.registerServer(server, configRoutes)),
             client,
             server.feedHub,
             server::mayHaveOutcome,
@@ -157,6 +166,23 @@ final class CoordinatorServer implements Server, NodeShards {
         FollowerWarmUp.start(server.lanes.stream().map(ServerContext.HostedActor::actor).toList()));
     server.startIdleWarmUp();
     return server;
+  }
+
+  /**
+   * The route takes the last known admin tokens, since the stall that it ends withholds the lease.
+   */
+  private NodeInfo addResumeRoute(NodeInfo info) {
+    Map<String, NodeInfo.AdminHandler> routes = new HashMap<>(info.adminRoutes());
+    routes.put(
+        ResumeRequest.PATH,
+        (token, body) -> {
+          Grant grant = context.configStore.getPolicy().findGrant(token);
+          if (grant == null) {
+            throw new IllegalArgumentException("the token has been revoked");
+          }
+          return replicaHosts.resumeReplicas(grant.name(), body);
+        });
+    return context.createNodeInfo(this::findWaitReason, routes);
   }
 
   /** Only a cluster with a busy venue has more load than uncompiled code can serve. */
@@ -275,6 +301,7 @@ final class CoordinatorServer implements Server, NodeShards {
       }
     } while (!pendingShards.isEmpty() && System.nanoTime() - lastDrainingNs < HANDOVER_TIMEOUT_NS);
     gateway.awaitDrain();
+    replicaHosts.stopReplicas();
   }
 
   private CompletableFuture<Boolean> mayHaveOutcome(GroupId id) {

@@ -20,7 +20,9 @@ final class WaitReasons {
   static String describeProbe(Collection<Integer> missingNodes) {
     return "waiting for the log positions of "
         + formatNodes(missingNodes)
-        + ", because this replica's disk may be old or empty; start or reconnect them. Start a node whose disk is lost under the same name with an empty data directory, but only if a majority of the shard's disks are current. If they are not, or that node was drained and is gone, run `leglock recover`";
+        + ", because this replica's disk may be old or empty; start or reconnect them. If they are dead and no running node's disk was restored, run `leglock cluster resume --without "
+        + formatNodes(missingNodes).replace(" ", "")
+        + "`. If a majority of the shard's disks are old or lost, run `leglock recover`";
   }
 
   static String describeLostLogs(Collection<Integer> lostNodes) {

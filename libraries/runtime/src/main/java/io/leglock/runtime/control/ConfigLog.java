@@ -1,7 +1,6 @@
 package io.leglock.runtime.control;
 
 import io.leglock.client.RequestFailedException;
-import io.leglock.consensus.ReplicaHost;
 import io.leglock.consensus.raft.RaftReplicaHost;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Address;
@@ -40,7 +39,7 @@ final class ConfigLog {
   private final ConfigStore store;
   private final MoveTracker moveTracker;
   private final VenueReports venueReports;
-  private final ReplicaHost host;
+  final RaftReplicaHost host;
   private final InstantSource clock;
   private @Nullable ConfigStateMachine machine;
 

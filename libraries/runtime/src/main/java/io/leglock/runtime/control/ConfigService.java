@@ -1,5 +1,6 @@
 package io.leglock.runtime.control;
 
+import io.leglock.consensus.raft.RaftReplicaHost;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ConfigRead;
 import io.leglock.protocol.message.ConfigMessage;
@@ -73,6 +74,11 @@ public final class ConfigService {
                     InstantSource.system(),
                     nowNs));
     return new ConfigRoutes(store, actor.getLog(), shards, actorHost).listHandlers();
+  }
+
+  /** Returns the config log's replicas of a started node. Only the actor's thread may call them. */
+  public RaftReplicaHost getReplicaHost() {
+    return Objects.requireNonNull(startedActor, "the service has not started").getLog().host;
   }
 
   /** Passes a lane's {@code read} to the started actor. Any thread may call this. */
