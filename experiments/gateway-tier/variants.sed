@@ -1,3 +1,2 @@
-# For GatewayServer.java and SendWindow.java: sed -i -f variants.sed FILE...
+# For GatewayServer.java: sed -i -f variants.sed FILE
 s/MAX_THREAD_COUNT = \([0-9]*\);/MAX_THREAD_COUNT = Integer.getInteger("threadCount", \1);/
-s/HEAVY_LIMIT = 8_192;/HEAVY_LIMIT = Integer.getInteger("windowSize", 8_192);/

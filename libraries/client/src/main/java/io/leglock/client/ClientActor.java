@@ -15,6 +15,7 @@ import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.IntakeNotice;
 import io.leglock.protocol.message.client.LeaderNotice;
 import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.TradeDateReply;
@@ -205,6 +206,8 @@ public final class ClientActor implements Actor {
       onWelcome(link, welcome, nowNs);
     } else if (message instanceof LeaderNotice notice) {
       dispatcher.onLeaderNotice(link, notice);
+    } else if (message instanceof IntakeNotice notice && links instanceof ShardLinks) {
+      dispatcher.onIntakeNotice(notice, nowNs);
     } else if (message instanceof Rejection rejection) {
       onRejection(link, rejection, nowNs);
     } else if (message instanceof ClientReply reply) {

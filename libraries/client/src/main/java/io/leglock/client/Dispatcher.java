@@ -7,6 +7,7 @@ import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.IntakeNotice;
 import io.leglock.protocol.message.client.LeaderNotice;
 import io.leglock.protocol.message.client.LeaderTiming;
 import io.leglock.protocol.message.client.Redirect;
@@ -23,7 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Sends each open request over its link, and retries it until it has a result or times out. */
-final class Dispatcher {
+final class Dispatcher implements LoadShedder.Owner {
   /** Far above a normal group's latency. A failover is announced, and does not wait for this. */
   static final long ATTEMPT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -45,17 +46,22 @@ final class Dispatcher {
    */
   private static final int LEADERLESS_BACKOFF_DOUBLINGS = 4;
 
-  private record ShardQueues(Set<Request> light, Set<Request> heavy) {}
+  private static final String SHED_DETAIL =
+      "the shard is at its capacity, and the account exceeds its share";
 
   private final RequestTable requests = new RequestTable();
 
   /** By shard, the requests that are sent, paced, as soon as a link can take them. */
-  private final Map<Integer, ShardQueues> queues = new TreeMap<>();
+  private final Map<Integer, Set<Request>> queues = new TreeMap<>();
+
+  /** For each shard whose leader has ever limited its intake. */
+  private final Map<Integer, LoadShedder> shedders = new TreeMap<>();
 
   private final Links links;
   private final Network network;
   private final Backoff backoff;
   private final AtomicLong retryCount;
+  private final AtomicLong shedCount;
   private long nextPacingNs = Actor.NO_DEADLINE;
   private long lastPacingNs;
 
@@ -67,6 +73,7 @@ final class Dispatcher {
     this.network = links.network;
     this.backoff = backoff;
     this.retryCount = metrics.getCounter("client_retries");
+    this.shedCount = metrics.getCounter("gateway_groups_shed");
   }
 
   int getOpenRequestCount() {
@@ -84,7 +91,8 @@ final class Dispatcher {
     }
   }
 
-  void startRequest(Request request, long nowNs) {
+  @Override
+  public void startRequest(Request request, long nowNs) {
     requests.addRequest(request);
     request.startedNs = nowNs;
     Topology topology = links.topology;
@@ -101,11 +109,9 @@ final class Dispatcher {
       return;
     }
     if (sender.equals(request.getSentLink())) {
-      sender.window.advanceTo(request.windowPosition);
-      schedulePacing();
       sender.trustedUntilNs = nowNs + ATTEMPT_TIMEOUT_NS / 2;
-      if (request.getAttemptCount() == 1) {
-        sender.highestAnsweredSequence = Math.max(sender.highestAnsweredSequence, request.sequence);
+      if (reply.requestId() == request.getAttemptId()) {
+        sender.readAttemptCount = Math.max(sender.readAttemptCount, request.linkPosition);
       }
     }
     if (reply instanceof Redirect redirect) {
@@ -131,6 +137,7 @@ final class Dispatcher {
               open ->
                   open.shard == notice.shard()
                       && open.pinnedNode == ClientActor.ANY_NODE
+                      && !open.isHeld
                       && !sender.equals(open.getSentLink()))
           .forEach(
               request -> {
@@ -138,6 +145,12 @@ final class Dispatcher {
                 enqueueRequest(request);
               });
     }
+  }
+
+  void onIntakeNotice(IntakeNotice notice, long nowNs) {
+    shedders
+        .computeIfAbsent(notice.shard(), shard -> new LoadShedder(shard, this))
+        .onNotice(notice, nowNs);
   }
 
   void onLinkLost(NodeLink link, long nowNs) {
@@ -175,6 +188,8 @@ final class Dispatcher {
   }
 
   void failAllRequests(ErrorCode code, String detail, long nowNs) {
+    // A shedder would send or look up its held requests when its own call fails.
+    requests.listRequests(open -> open.isHeld).forEach(open -> open.isHeld = false);
     for (Request request : requests.listRequests(open -> true)) {
       failRequest(request, code, detail, nowNs);
     }
@@ -188,13 +203,30 @@ final class Dispatcher {
     if (nowNs >= nextPacingNs) {
       lastPacingNs = nowNs;
       nextPacingNs = Actor.NO_DEADLINE;
-      for (ShardQueues shardQueues : List.copyOf(queues.values())) {
-        int lightCount = sendPacedBatch(shardQueues.light(), PACED_BATCH_SIZE, nowNs);
-        sendPacedBatch(shardQueues.heavy(), PACED_BATCH_SIZE - lightCount, nowNs);
+      for (Set<Request> queue : List.copyOf(queues.values())) {
+        sendPacedBatch(queue, nowNs);
       }
-      queues.values().removeIf(entry -> entry.light().isEmpty() && entry.heavy().isEmpty());
+      queues.values().removeIf(Set::isEmpty);
     }
-    return Math.min(requests.getNextTimerNs(), nextPacingNs);
+    long deadlineNs = Actor.NO_DEADLINE;
+    if (!shedders.isEmpty()) {
+      for (LoadShedder shedder : shedders.values()) {
+        deadlineNs = Math.min(deadlineNs, shedder.poll(nowNs));
+      }
+    }
+    return Math.min(Math.min(requests.getNextTimerNs(), nextPacingNs), deadlineNs);
+  }
+
+  @Override
+  public int selectFollower(int shard) {
+    return links.selectFollower(shard);
+  }
+
+  @Override
+  public void refuseShedRequest(Request request, long nowNs) {
+    shedCount.incrementAndGet();
+    request.isLookedUp = true;
+    failRequest(request, ErrorCode.OVERLOADED, SHED_DETAIL, nowNs);
   }
 
   private void routeRequest(Request request, Topology knownTopology, long nowNs) {
@@ -213,12 +245,28 @@ final class Dispatcher {
     }
   }
 
-  private void sendRequest(Request request, long nowNs) {
+  private boolean tryHoldRequest(Request request, long nowNs) {
+    LoadShedder shedder = shedders.isEmpty() ? null : shedders.get(request.shard);
+    request.isHeld =
+        shedder != null
+            && request instanceof SubmissionRequest submission
+            && shedder.tryHoldRequest(submission, nowNs);
+    if (request.isHeld) {
+      requests.setTimer(request, Actor.NO_DEADLINE);
+    }
+    return request.isHeld;
+  }
+
+  @Override
+  public void sendRequest(Request request, long nowNs) {
     if (request.isWithdrawn()) {
       failRequest(request, ErrorCode.UNAUTHENTICATED, "the token is revoked", nowNs);
       return;
     }
     dequeueRequest(request);
+    if (tryHoldRequest(request, nowNs)) {
+      return;
+    }
     NodeLink link = links.selectLink(request, nowNs);
     if (request.shard == Request.NO_SHARD) {
       requests.setTimer(request, Actor.NO_DEADLINE);
@@ -308,8 +356,10 @@ final class Dispatcher {
     } else if (nowNs >= sentLink.trustedUntilNs) {
       links.suspectLink(sentLink, request);
       scheduleRetry(request, nowNs);
-    } else if (sentLink.highestAnsweredSequence < request.sequence) {
-      // The node is still answering earlier requests, and a retry would lengthen its backlog.
+    } else if (request.wasUnread || sentLink.readAttemptCount < request.linkPosition) {
+      // The node is still answering earlier attempts, and a retry would lengthen its backlog. Once
+      // it has read this one, it has one more timeout in which to answer.
+      request.wasUnread = sentLink.readAttemptCount < request.linkPosition;
       awaitAnswer(request, sentLink, nowNs);
     } else {
       // The attempt was lost, or its group waits in the start queue of a healthy leader.
@@ -371,35 +421,31 @@ final class Dispatcher {
   private void enqueueRequest(Request request) {
     request.abandonAttempt();
     requests.setTimer(request, Actor.NO_DEADLINE);
-    ShardQueues shardQueues =
-        queues.computeIfAbsent(
-            request.shard, shard -> new ShardQueues(new LinkedHashSet<>(), new LinkedHashSet<>()));
-    request.queue = request.isHeavy ? shardQueues.heavy() : shardQueues.light();
+    request.isHeld = false;
+    request.queue = queues.computeIfAbsent(request.shard, shard -> new LinkedHashSet<>());
     request.queue.add(request);
     schedulePacing();
   }
 
   private static void dequeueRequest(Request request) {
+    request.isHeld = false;
     if (request.queue != null) {
       request.queue.remove(request);
       request.queue = null;
     }
   }
 
-  /** Returns how many requests it sent. */
-  private int sendPacedBatch(Set<Request> queue, int maxCount, long nowNs) {
-    int count = 0;
-    for (; count < maxCount && !queue.isEmpty(); count++) {
+  private void sendPacedBatch(Set<Request> queue, long nowNs) {
+    for (int count = 0; count < PACED_BATCH_SIZE && !queue.isEmpty(); count++) {
       Request request = queue.iterator().next();
       if (links.selectLink(request, nowNs) == null) {
-        return count;
+        return;
       }
       sendRequest(request, nowNs);
     }
     if (!queue.isEmpty()) {
       schedulePacing();
     }
-    return count;
   }
 
   private void failRequest(Request request, ErrorCode code, String detail, long nowNs) {
@@ -410,10 +456,6 @@ final class Dispatcher {
 
   private boolean removeRequest(Request request) {
     dequeueRequest(request);
-    boolean wasOpen = requests.removeRequest(request);
-    if (wasOpen && request.shard != Request.NO_SHARD) {
-      links.onRequestEnded(request);
-    }
-    return wasOpen;
+    return requests.removeRequest(request);
   }
 }

@@ -111,11 +111,6 @@ final class ForwardedCall extends PageRequest {
   }
 
   @Override
-  int getAccount() {
-    return request instanceof StatusQuery query ? query.id().account() : NO_ACCOUNT;
-  }
-
-  @Override
   boolean hasSideEffects() {
     return request instanceof HaltRequest halt && !halt.action().isRead();
   }

@@ -1,6 +1,7 @@
 package io.leglock.client;
 
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.ErrorCode;
@@ -67,8 +68,13 @@ class ForwardedSubmit extends SubmissionRequest {
   }
 
   @Override
-  int getAccount() {
-    return submit.getGroup().getAccount();
+  final GroupKey getGroupKey() {
+    return submit.getGroup().id();
+  }
+
+  @Override
+  final boolean canBeShed() {
+    return super.canBeShed() && !clientNeedsOutcome && !needsEnvelope;
   }
 
   @Override

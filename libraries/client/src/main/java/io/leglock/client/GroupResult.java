@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param detail explains {@code errorCode}, and is otherwise empty
  * @param replayed whether {@code outcome} is that of an earlier submission, so that this one placed
  *     no order. The client's own retries are one submission, and a status read is none.
- * @param lookedUp whether the shard's leader, with a quorum, found that the group of a refused or
- *     rejected submission had not begun. If not, an earlier submission of the ID may have traded.
+ * @param lookedUp whether the shard, with a quorum, found that the group of a refused or rejected
+ *     submission had not begun. If not, an earlier submission of the ID may have traded.
  * @param orderDetails those with which FIX began the group, or {@link OrderDetails#NONE}
  */
 public record GroupResult(

@@ -90,7 +90,10 @@ abstract class Links {
   /** Precedes the first {@link #selectLink} of a request with a shard. */
   void onRequestRouted(Request request) {}
 
-  void onRequestEnded(Request request) {}
+  /** Returns a connected follower of {@code shard}, or {@link ClientActor#ANY_NODE}. */
+  int selectFollower(int shard) {
+    return ClientActor.ANY_NODE;
+  }
 
   /** Precedes {@link #onDisconnect}. */
   void onConnectionRefused(NodeLink link, ConnectionRefusal reason, long nowNs) {}
@@ -106,7 +109,6 @@ abstract class Links {
   final void sendHello(NodeLink link, long nowNs) {
     link.isRequested = false;
     link.lastHelloNs = nowNs;
-    link.lastHelloPosition = link.window.getSentCount();
     link.silentSinceNs = Math.min(link.silentSinceNs, nowNs);
     link.unansweredHelloCount++;
     long version = topology == null || !link.clock.hasSample() ? 0 : topology.version();
@@ -121,9 +123,6 @@ abstract class Links {
     long sentNs = -welcome.requestId();
     if (sentNs <= 0 || sentNs < link.minHelloNs) {
       return false;
-    }
-    if (sentNs == link.lastHelloNs) {
-      link.window.advanceTo(link.lastHelloPosition);
     }
     long roundTripNs = nowNs - sentNs;
     boolean isFirstSample = !link.clock.hasSample();
@@ -142,7 +141,6 @@ abstract class Links {
   final void resetLink(NodeLink link, long nowNs) {
     link.clock.clearSamples();
     link.presentedTokens.clear();
-    link.window.advanceTo(link.window.getSentCount());
     link.minHelloNs = nowNs;
     link.isReady = false;
   }

@@ -20,7 +20,6 @@ final class NodeLink {
   final Address address;
   final NodeClock clock = new NodeClock();
   final PresentedTokens presentedTokens = new PresentedTokens();
-  final SendWindow window = new SendWindow();
 
   /** Whether the connection is authenticated and the clock is sampled. */
   boolean isReady;
@@ -41,9 +40,6 @@ final class NodeLink {
   long lastHelloNs;
   long nextHelloNs;
 
-  /** The position in {@code window} at the last Hello. */
-  long lastHelloPosition;
-
   /** The time of the first Hello after which no message has arrived, or {@link #NEVER}. */
   long silentSinceNs = NEVER;
 
@@ -59,8 +55,10 @@ final class NodeLink {
   /** Until this time, a recent answer shows that the node works. */
   long trustedUntilNs = Long.MIN_VALUE;
 
-  /** Of the requests whose first attempt this node has answered. */
-  long highestAnsweredSequence;
+  long sentAttemptCount;
+
+  /** The node reads in order, so an answer shows that it has read every earlier attempt. */
+  long readAttemptCount;
 
   /** The answer to a Hello sent before this time describes an earlier connection or sample. */
   long minHelloNs;

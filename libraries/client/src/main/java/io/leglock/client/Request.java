@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 abstract class Request {
   static final int NO_SHARD = -1;
 
-  static final int NO_ACCOUNT = -1;
   static final long NO_TIMER = Long.MIN_VALUE;
   private static final int ATTEMPT_BITS = 16;
 
@@ -40,20 +39,23 @@ abstract class Request {
   /** Set for a read that every node answers, so that {@code shard} only selects the nodes. */
   boolean acceptsAnyShard;
 
-  /** Whether the rejection that ends this request came from a leader that looked its ID up. */
+  /** Whether the rejection that ends this request followed a lookup of its ID. */
   boolean isLookedUp;
 
   /** Whether a replica or a gateway has reported that the shard has no reachable leader. */
   boolean hasOutageEvidence;
 
-  /** Whether its account had many open requests when it began; see {@link SendWindow}. */
-  boolean isHeavy;
+  /** Whether a {@link LoadShedder} holds this request, which then has started nothing. */
+  boolean isHeld;
+
+  /** The number of the current attempt among those of its link. */
+  long linkPosition;
+
+  /** Whether the node had not read the current attempt at its last timeout. */
+  boolean wasUnread;
 
   /** The token of the caller whom a gateway's request names, or null. */
   @Nullable String callerToken;
-
-  /** The position of the current attempt in its link's window. */
-  long windowPosition;
 
   /** The {@link Dispatcher}'s queue in which this request waits. */
   @Nullable Set<Request> queue;
@@ -121,11 +123,6 @@ abstract class Request {
     return false;
   }
 
-  /** Returns the account whose share of a busy shard this request uses. */
-  int getAccount() {
-    return NO_ACCOUNT;
-  }
-
   /** Receives how long the next hop held a sampled group. */
   void onLeaderTiming(long durationNs, long nowNs) {}
 
@@ -149,7 +146,7 @@ abstract class Request {
   }
 
   final long getDeadlineNs() {
-    return sentLink != null || mayHaveStarted()
+    return sentLink != null || isHeld || mayHaveStarted()
         ? resultDeadlineNs
         : Math.max(getStartDeadlineNs(), minDeadlineNs);
   }
@@ -187,7 +184,8 @@ abstract class Request {
     attemptCount++;
     ClientRequest message = createMessage(getAttemptId(), link, nowNs);
     sentLink = link;
-    windowPosition = link.window.addAttempt();
+    linkPosition = ++link.sentAttemptCount;
+    wasUnread = false;
     return callerToken != null && needsToken(link, callerToken)
         ? new ForwardedRequest(callerToken, message)
         : message;
@@ -237,7 +235,7 @@ abstract class Request {
     return attemptCount;
   }
 
-  private long getAttemptId() {
+  final long getAttemptId() {
     return (sequence << ATTEMPT_BITS) | (attemptCount & ((1 << ATTEMPT_BITS) - 1));
   }
 }

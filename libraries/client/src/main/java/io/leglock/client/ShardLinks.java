@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +50,6 @@ final class ShardLinks extends Links {
   private static final long WATCH_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final List<ShardRoute> routes = new ArrayList<>();
-  private final Int2IntCounterMap openCountsByAccount = new Int2IntCounterMap(0);
   private final BitSet connectedShards = new BitSet();
   private final List<Address> untriedSeeds;
   private final Random random;
@@ -119,20 +117,11 @@ final class ShardLinks extends Links {
   }
 
   @Override
-  void onRequestRouted(Request request) {
-    int account = request.getAccount();
-    if (account != Request.NO_ACCOUNT) {
-      request.isHeavy =
-          openCountsByAccount.incrementAndGet(account) > SendWindow.HEAVY_REQUEST_COUNT;
-    }
-  }
-
-  @Override
-  void onRequestEnded(Request request) {
-    int account = request.getAccount();
-    if (account != Request.NO_ACCOUNT) {
-      openCountsByAccount.decrementAndGet(account);
-    }
+  int selectFollower(int shard) {
+    List<NodeLink> followers = routes.get(shard).listReadyFollowers();
+    return followers.isEmpty()
+        ? ClientActor.ANY_NODE
+        : followers.get(random.nextInt(followers.size())).address.index();
   }
 
   @Override
@@ -159,10 +148,9 @@ final class ShardLinks extends Links {
     }
     if (link == null) {
       route.getReplicas().forEach(this::probeLink);
-    } else if (link.isReady && link.window.hasRoom(request, nowNs)) {
+    } else if (link.isReady) {
       return link;
     } else {
-      // The answer also opens a window whose attempts were lost, or all wait for a venue.
       probeLink(link);
     }
     return null;

@@ -67,6 +67,10 @@ final class ShardRoute {
     return leader != null ? !leader.isReady : selectLink(0) == null;
   }
 
+  List<NodeLink> listReadyFollowers() {
+    return replicas.stream().filter(link -> link.isReady && !link.equals(leader)).toList();
+  }
+
   boolean hasReadyLeader() {
     return leader != null && leader.isReady;
   }

@@ -67,11 +67,6 @@ final class StatusRequest extends Request {
   }
 
   @Override
-  int getAccount() {
-    return id.account();
-  }
-
-  @Override
   boolean hasSideEffects() {
     return false;
   }

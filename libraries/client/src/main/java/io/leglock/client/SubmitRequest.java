@@ -2,6 +2,7 @@ package io.leglock.client;
 
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Provenance;
@@ -75,8 +76,8 @@ final class SubmitRequest extends SubmissionRequest {
   }
 
   @Override
-  int getAccount() {
-    return group.id().account();
+  GroupKey getGroupKey() {
+    return group.id();
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Submitter;
+import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.ErrorCode;
@@ -21,8 +22,9 @@ import io.leglock.protocol.message.client.FeedTailQuery;
 import io.leglock.protocol.message.client.ForwardedRequest;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Hello;
-import io.leglock.protocol.message.client.LeaderNotice;
+import io.leglock.protocol.message.client.IdLookup;
 import io.leglock.protocol.message.client.MarketTableQuery;
+import io.leglock.protocol.message.client.PositionQuery;
 import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.StatusQuery;
@@ -165,7 +167,7 @@ final class ClientConnections {
     credentials.keySet().forEach(client -> lane.getNetwork().send(client, welcome));
   }
 
-  void broadcastNotice(LeaderNotice notice) {
+  void broadcastNotice(Message notice) {
     credentials.keySet().forEach(client -> lane.getNetwork().send(client, notice));
   }
 
@@ -234,12 +236,25 @@ final class ClientConnections {
       if (shard != null) {
         shard.readFeed(requester, grant, query);
       }
-    } else if (request instanceof FeedTailQuery query && mayReadTail(grant)) {
+    } else if (request instanceof FeedTailQuery query && mayReadAllAccounts(grant)) {
       ShardReplica shard = findShardOrReply(requester, query.shard());
       if (shard != null) {
         shard.readFeedTail(requester, query);
       }
-    } else if (request instanceof FeedTailQuery) {
+    } else if (request instanceof PositionQuery query && mayReadAllAccounts(grant)) {
+      ShardReplica shard = findShardOrReply(requester, query.shard());
+      if (shard != null) {
+        shard.readPosition(requester);
+      }
+    } else if (request instanceof IdLookup lookup && mayReadAllAccounts(grant)) {
+      requireInRange("the count of ids", lookup.ids().size(), 0, IdLookup.MAX_ID_COUNT);
+      ShardReplica shard = findShardOrReply(requester, lookup.shard());
+      if (shard != null) {
+        shard.idLookups.onLookup(requester, lookup);
+      }
+    } else if (request instanceof FeedTailQuery
+        || request instanceof PositionQuery
+        || request instanceof IdLookup) {
       requester.sendError(
           ErrorCode.FORBIDDEN, "token \"" + grant.name() + "\" does not cover every account");
     } else if (request instanceof TradeDateRequest dates
@@ -283,7 +298,7 @@ final class ClientConnections {
     return grant.gateway() && request instanceof HaltRequest halt && halt.action().isRead();
   }
 
-  private static boolean mayReadTail(Grant grant) {
+  private static boolean mayReadAllAccounts(Grant grant) {
     return grant.gateway() || grant.accounts().contains(AccountRange.ALL);
   }
 

@@ -67,6 +67,7 @@ public final class CoordinatorLane implements Actor {
     this.clients = new ClientConnections(context, shards);
     context.nowNs = nowNs;
     context.getPaths().start(clients::listDirectClients);
+    context.clientBroadcaster = clients::broadcastNotice;
     replicaHost.listStoredShards().forEach(index -> openShard(index, archiveOpener.apply(index)));
     applyPlacement(/* isStarting= */ true);
   }

@@ -10,6 +10,7 @@ import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.ConfigRead;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.GroupKey;
+import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.log.DurableLog;
@@ -57,6 +58,7 @@ public final class LaneContext {
   AccessPolicy policy;
   long policyExpiryNs = Long.MAX_VALUE;
   Supplier<List<Integer>> formerNodes = () -> List.of();
+  Consumer<Message> clientBroadcaster = message -> {};
   long nowNs;
   long standingDelayNs;
   boolean shuttingDown;
@@ -139,6 +141,11 @@ public final class LaneContext {
     } else {
       network.send(receiver, message);
     }
+  }
+
+  /** Sends {@code message} to every gateway thread that is connected to this lane. */
+  public void sendToClients(Message message) {
+    clientBroadcaster.accept(message);
   }
 
   Address getSelf() {

@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardReplica {
   final ReplicaLifecycle lifecycle;
+  final IdLookupResponder idLookups;
 
   private final int index;
   private final LaneContext lane;
@@ -61,6 +62,7 @@ final class ShardReplica {
     this.lane = lane;
     this.archive = archive;
     this.lifecycle = new ReplicaLifecycle(index, lane, host, archive, noticeBroadcaster);
+    this.idLookups = new IdLookupResponder(lifecycle, archive);
     this.state = lifecycle.state;
     this.outcomeOutbox = lifecycle.outcomeOutbox;
     this.feed =
@@ -113,6 +115,13 @@ final class ShardReplica {
 
   void readFeedTail(Requester requester, FeedTailQuery query) {
     feed.readTail(requester, query);
+  }
+
+  void readPosition(Requester requester) {
+    ShardLeader localLeader = getLeaderOrRedirect(requester);
+    if (localLeader != null) {
+      localLeader.readPosition(requester);
+    }
   }
 
   void setHalted(Requester requester, HaltRequest request) {

@@ -15,10 +15,15 @@ import io.leglock.protocol.message.client.ForwardedRequest;
 import io.leglock.protocol.message.client.HaltReply;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Hello;
+import io.leglock.protocol.message.client.IdLookup;
+import io.leglock.protocol.message.client.IdLookupReply;
+import io.leglock.protocol.message.client.IntakeNotice;
 import io.leglock.protocol.message.client.LeaderNotice;
 import io.leglock.protocol.message.client.LeaderTiming;
 import io.leglock.protocol.message.client.MarketTableQuery;
 import io.leglock.protocol.message.client.MarketTableReply;
+import io.leglock.protocol.message.client.PositionQuery;
+import io.leglock.protocol.message.client.PositionReply;
 import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.Redirect;
@@ -136,7 +141,12 @@ public enum MessageType {
   FEED_MARK(62, 7, FeedMark::decode),
   FEED_SUBSCRIBE(63, 7, FeedSubscribe::decode),
   FEED_PUSH(64, 7, FeedPush::decode),
-  FEED_ACK(65, 7, FeedAck::decode);
+  FEED_ACK(65, 7, FeedAck::decode),
+  POSITION_QUERY(100, 7, PositionQuery::decode),
+  POSITION_REPLY(101, 7, PositionReply::decode),
+  ID_LOOKUP(102, 7, IdLookup::decode),
+  ID_LOOKUP_REPLY(103, 7, IdLookupReply::decode),
+  INTAKE_NOTICE(104, 7, IntakeNotice::decode);
 
   /** A code is a varint of one byte. */
   private static final @Nullable MessageType[] TYPES_BY_CODE = new MessageType[128];

@@ -7,12 +7,16 @@ import io.leglock.coordinator.leader.LeaderGroupState.Flag;
 import io.leglock.coordinator.session.VenueLinks;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.ShardState;
+import io.leglock.coordinator.throttle.IntakeLimit;
+import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.GroupView;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.IntakeNotice;
+import io.leglock.protocol.message.client.PositionReply;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.SubmitView;
 import java.util.LinkedHashMap;
@@ -50,6 +54,7 @@ final class Admission {
   private final RefusalSender refusalSender;
   private final FloodDetector floodDetector = new FloodDetector();
   private final StartScheduler scheduler;
+  private final IntakeLimit intakeLimit;
   private final PreTradeLimits limits;
 
   /** The submissions that wait in a queue or for a rate permit. */
@@ -74,13 +79,9 @@ final class Admission {
     this.killSwitches = killSwitches;
     this.tradeDates = tradeDates;
     this.groups = groups;
-    this.scheduler =
-        new StartScheduler(
-            context,
-            new ShardResource(context, log, groups, rollbackDetector),
-            venueLinks,
-            floodDetector,
-            this::onWaitEnd);
+    ShardResource shard = new ShardResource(context, log, groups, rollbackDetector);
+    this.intakeLimit = new IntakeLimit(shard.getRateLimit(), lane.getNowNs());
+    this.scheduler = new StartScheduler(context, shard, venueLinks, floodDetector, this::onWaitEnd);
     this.venueLinks = venueLinks;
     this.metrics = metrics;
     this.ratePermits = ratePermits;
@@ -143,6 +144,11 @@ final class Admission {
     }
   }
 
+  /** Returns whether more groups arrive than the thread can start, since after {@code timeNs}. */
+  boolean hasOverloadAfter(long timeNs) {
+    return intakeLimit.hasOverloadAfter(timeNs);
+  }
+
   boolean hasWaitingSubmissions() {
     return !waitingById.isEmpty();
   }
@@ -164,6 +170,20 @@ final class Admission {
   void poll() {
     floodDetector.poll(lane.getNowNs());
     scheduler.poll();
+    if (intakeLimit.tryUpdateRate(lane.getNowNs())) {
+      lane.sendToClients(new IntakeNotice(context.shard(), intakeLimit.getAccountIntervalNs()));
+    }
+  }
+
+  /** Call it within a linearizable read. */
+  void sendPosition(Requester requester) {
+    if (rollbackDetector.listUnverifiedVenues().isEmpty()) {
+      ShardStatus status = context.replica().getStatus();
+      requester.sendReply(
+          new PositionReply(requester.requestId(), status.term(), status.appliedIndex()));
+    } else {
+      requester.sendError(ErrorCode.UNKNOWN, "an unverified venue may know of a lost group");
+    }
   }
 
   private void admitNewGroup(
@@ -174,6 +194,7 @@ final class Admission {
     }
     GroupView terms = submit.getGroup();
     floodDetector.countRequest(terms.getAccount());
+    intakeLimit.countSubmission();
     Refusal refusal = findRefusal(submit);
     StartQueue queue = refusal == null ? scheduler.findQueue(terms) : null;
     if (queue != null) {

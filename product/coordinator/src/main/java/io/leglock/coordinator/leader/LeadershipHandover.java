@@ -31,6 +31,9 @@ final class LeadershipHandover {
 
   private static final long MIN_SLOW_NS = TimeUnit.MILLISECONDS.toNanos(650);
 
+  /** A thread that is still slow this long after an overload began is on a slow host. */
+  private static final long OVERLOAD_SETTLING_NS = TimeUnit.SECONDS.toNanos(3);
+
   private static final long STAGGER_NS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final int STAGGER_STEPS = 8;
   private static final long STEP_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(350);
@@ -96,6 +99,12 @@ final class LeadershipHandover {
     }
     if (mustLeave()) {
       startHandover(findSuccessor(nodes));
+      return;
+    }
+    if (admission.hasOverloadAfter(lane.getNowNs() - OVERLOAD_SETTLING_NS)) {
+      // The load causes the thread's delay, and would follow the leadership.
+      lastHealthyNs = lane.getNowNs();
+      survey.poll(/* isRequested= */ false, log.getDelayNs());
       return;
     }
     List<Integer> candidates =

@@ -301,6 +301,10 @@ public final class ShardLeader implements GroupListener {
     }
   }
 
+  public void readPosition(Requester requester) {
+    readLinearizably(requester, () -> admission.sendPosition(requester));
+  }
+
   public void setHalted(Requester requester, HaltRequest request) {
     killSwitches.setHalted(requester, request);
   }

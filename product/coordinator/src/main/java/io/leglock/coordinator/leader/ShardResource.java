@@ -17,7 +17,7 @@ final class ShardResource implements Resource {
   private static final long LOG_AVERAGING_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** Refusals and reads alone can saturate the thread, which must not stop all trading. */
-  private static final int MIN_STARTS_PER_MS = 8;
+  private static final int MIN_STARTS_PER_MS = 4;
 
   private static final Refusal LOG_DELAYED =
       new Refusal(ErrorCode.OVERLOADED, "the shard's log is delayed", "LOG_DELAYED");
@@ -65,6 +65,10 @@ final class ShardResource implements Resource {
       return SHARD_FULL;
     }
     return rateLimit.allowsStart(priority) ? null : SHARD_CONGESTED;
+  }
+
+  StartRateLimit getRateLimit() {
+    return rateLimit;
   }
 
   void countStart() {

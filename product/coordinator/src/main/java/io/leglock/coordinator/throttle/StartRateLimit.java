@@ -53,7 +53,8 @@ public final class StartRateLimit {
   private final int minStartsPerMs;
   private final double targetDelayNs;
   private double maxStartsPerMs = Double.POSITIVE_INFINITY;
-  private double recentStartsPerMs = ASSUMED_STARTS_PER_MS / MAX_CAPACITY_TO_START_RATIO;
+  private double recentStartsPerMs;
+  private double averagedMs = MAX_STEP_MS;
   private double capacityPerMs = ASSUMED_STARTS_PER_MS;
   private double allowedStartsPerMs = ASSUMED_STARTS_PER_MS;
   private double burstSize = ASSUMED_STARTS_PER_MS * BURST_MS;
@@ -89,6 +90,11 @@ public final class StartRateLimit {
     return allowedStartsPerMs >= maxStartsPerMs;
   }
 
+  /** Returns the mean rate of the last 200 ms, within the present bounds. */
+  double getRecentStartsPerMs() {
+    return Math.max(minStartsPerMs, Math.min(recentStartsPerMs, allowedStartsPerMs));
+  }
+
   public void countStart() {
     usedTokenCount++;
     startCount++;
@@ -101,7 +107,8 @@ public final class StartRateLimit {
     double delayRatio = standingDelayNs / targetDelayNs;
     double error = 1 - delayRatio;
     lastUpdateNs = nowNs;
-    recentStartsPerMs += (startCount - recentStartsPerMs * stepMs) / AVERAGING_PERIOD_MS;
+    averagedMs = Math.min(AVERAGING_PERIOD_MS, averagedMs + stepMs);
+    recentStartsPerMs += (startCount - recentStartsPerMs * stepMs) / averagedMs;
     startCount = 0;
     spareMs = delayRatio > MAX_SPARE_DELAY_RATIO ? 0 : Math.min(MAX_SPARE_MS, spareMs + elapsedMs);
 

@@ -6,62 +6,122 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leglock.client.GroupResult;
 import io.leglock.gateway.binary.TierFixture.Arrival;
 import io.leglock.gateway.binary.TierFixture.Client;
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.message.client.ClientReply;
+import io.leglock.protocol.message.client.ClientRequest;
+import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.IdLookup;
+import io.leglock.protocol.message.client.IdLookupReply;
+import io.leglock.protocol.message.client.IntakeNotice;
+import io.leglock.protocol.message.client.PositionQuery;
+import io.leglock.protocol.message.client.PositionReply;
+import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.SubmitReply;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A lane that reads less than a gateway's clients send. */
 class OverloadTest {
   private static final int FLOOD_COUNT = 30_000;
   private static final int MAX_BUSY_OPEN_COUNT = 131_072;
-  private static final int WINDOW_SIZE = 8_192;
+  private static final int BURST_SIZE = 4;
+  private static final long ACCOUNT_INTERVAL_NS = 1_000 * TierFixture.MILLISECOND_NS;
 
   private final TierFixture fixture = new TierFixture(1);
   private final Client trader = fixture.addClient("trader");
   private final Client flooder = fixture.addClient("admin");
+  private String knownId = "";
+  private long appliedIndex;
 
   @BeforeEach
   void connectClients() {
+    fixture.responder = this::answerRequest;
     fixture.advanceTime(1_000);
   }
 
   @Test
-  void aFloodWaitsAtTheGatewayWhereAnotherAccountOvertakesIt() {
-    startFlood(300);
+  void excessOfAFloodIsRefusedAtTheGatewayWhileAnotherAccountPasses() {
+    startLimitedFlood();
     trader.submitGroup(TierFixture.createGroup("A0001", "quiet"));
-    fixture.advanceTime(2_000);
+    fixture.advanceTime(100);
 
-    assertThat(listIds().indexOf("quiet")).isEqualTo(WINDOW_SIZE);
-    assertThat(fixture.arrivals).hasSize(FLOOD_COUNT + 1);
-    assertThat(flooder.results).extracting(GroupResult::outcome).containsOnly(ABORT);
-    assertThat(flooder.results).hasSize(FLOOD_COUNT);
+    assertThat(listIds()).containsExactly("flood-0", "flood-1", "flood-2", "flood-3", "quiet");
+    assertThat(flooder.results)
+        .hasSize(FLOOD_COUNT)
+        .filteredOn(result -> result.errorCode() == ErrorCode.OVERLOADED && result.lookedUp())
+        .hasSize(FLOOD_COUNT - BURST_SIZE);
+    assertThat(fixture.arrivals).hasSizeLessThan(FLOOD_COUNT / 100);
   }
 
   @Test
-  void aNewRequestOvertakesThoseThatHaveWaitedLong() {
-    fixture.responder = request -> null;
-    fixture.answersHello = false;
-    startFlood(0);
-    fixture.advanceTime(200);
-    Arrival hundredth = fixture.arrivals.get(99);
-    fixture.answerArrival(hundredth, new SubmitReply(hundredth.request().requestId(), ABORT));
-    fixture.advanceTime(10);
-    flooder.submitGroup(TierFixture.createGroup("A0002", "new"));
-    fixture.advanceTime(10);
+  void knownIdGetsItsOutcomeDespiteTheLimit() {
+    knownId = "flood-20000";
+    startLimitedFlood();
+    fixture.advanceTime(100);
 
-    assertThat(listIds()).hasSize(WINDOW_SIZE + 1).last().isEqualTo("new");
+    assertThat(flooder.results)
+        .filteredOn(result -> result.id().text().equals(knownId))
+        .extracting(GroupResult::outcome)
+        .containsExactly(ABORT);
   }
 
   @Test
-  void requestsThatWaitAtTheLeaderDoNotCloseTheWindow() {
-    fixture.responder = request -> null;
-    startFlood(0);
-    fixture.advanceTime(400);
+  void lookupUsesAPositionThatWasAskedForAfterTheSubmissionArrived() {
+    startLimitedFlood();
+    fixture.advanceTime(5);
+    long earlierIndex = appliedIndex;
+    flooder.submitGroup(TierFixture.createGroup("A0002", "late"));
+    fixture.advanceTime(100);
 
-    assertThat(fixture.arrivals).hasSize(FLOOD_COUNT);
+    assertThat(listRequests(IdLookup.class))
+        .filteredOn(lookup -> lookup.ids().stream().anyMatch(id -> id.text().equals("late")))
+        .singleElement()
+        .matches(lookup -> lookup.appliedIndex() > earlierIndex);
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {PositionQuery.class, IdLookup.class})
+  void heldSubmissionsGoToTheLeaderIfAStepFails(Class<?> failingType) {
+    fixture.responder =
+        request ->
+            failingType.isInstance(request)
+                ? new Rejection(request.requestId(), ErrorCode.UNKNOWN, "")
+                : answerRequest(request);
+    startLimitedFlood();
+    fixture.advanceTime(100);
+
+    assertThat(flooder.results).hasSize(FLOOD_COUNT).allMatch(result -> result.outcome() != null);
+  }
+
+  @Test
+  void heldSubmissionsGoToTheLeaderOnceIfNoLookupIsAnswered() {
+    fixture.responder = request -> request instanceof IdLookup ? null : answerRequest(request);
+    startLimitedFlood();
+    fixture.advanceTime(7_000);
+
+    assertThat(listIds()).hasSize(FLOOD_COUNT).doesNotHaveDuplicates();
+    assertThat(flooder.results).hasSize(FLOOD_COUNT).allMatch(result -> result.outcome() != null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void limitEndsWithANoticeOrWithoutAny(boolean hasNotice) {
+    sendNotice(ACCOUNT_INTERVAL_NS);
+    if (hasNotice) {
+      sendNotice(IntakeNotice.UNLIMITED);
+    } else {
+      fixture.advanceTime(300);
+    }
+    submitFlood();
+    fixture.advanceTime(10);
+
+    assertThat(listIds()).hasSize(FLOOD_COUNT);
   }
 
   @Test
@@ -87,17 +147,43 @@ class OverloadTest {
     }
   }
 
-  private void startFlood(long lanePauseMs) {
-    fixture.lane.pauseFor(lanePauseMs);
+  private ClientReply answerRequest(ClientRequest request) {
+    if (request instanceof PositionQuery) {
+      return new PositionReply(request.requestId(), 1, ++appliedIndex);
+    } else if (request instanceof IdLookup lookup) {
+      int index = lookup.ids().stream().map(GroupId::text).toList().indexOf(knownId);
+      return new IdLookupReply(request.requestId(), index < 0 ? List.of() : List.of(index));
+    }
+    return new SubmitReply(request.requestId(), ABORT);
+  }
+
+  private void startLimitedFlood() {
+    sendNotice(ACCOUNT_INTERVAL_NS);
+    submitFlood();
+  }
+
+  private void sendNotice(long accountIntervalNs) {
+    fixture.lane.send(
+        Address.ofClient(flooder.getGateway().address.index()),
+        new IntakeNotice(0, accountIntervalNs));
+    fixture.advanceTime(1);
+  }
+
+  private void submitFlood() {
     for (int index = 0; index < FLOOD_COUNT; index++) {
       flooder.submitGroup(TierFixture.createGroup("A0002", "flood-" + index));
     }
-    fixture.advanceTime(10);
   }
 
   private List<String> listIds() {
+    return listRequests(Submit.class).stream().map(submit -> submit.group().id().text()).toList();
+  }
+
+  private <R> List<R> listRequests(Class<R> type) {
     return fixture.arrivals.stream()
-        .map(arrival -> ((Submit) arrival.request()).group().id().text())
+        .map(Arrival::request)
+        .filter(type::isInstance)
+        .map(type::cast)
         .toList();
   }
 }

@@ -6,14 +6,20 @@ import io.leglock.harness.load.TimedCluster.CpuCosts;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Short forms of the scenarios that test admission. Simulated time makes each figure exact. */
+@Execution(ExecutionMode.CONCURRENT)
 class AdmissionScenariosTest {
   /** The hot venue, and each of three leaders, is about 40% busy. */
   private static final CpuCosts NORMAL = new CpuCosts(4_000, 5_000);
 
   /** The same for one leader, whose rate is then well above the rate limit's minimum. */
   private static final CpuCosts ONE_SHARD = new CpuCosts(1_500, 5_000);
+
+  /** One leader commits at most about 13,000 groups a second. */
+  private static final CpuCosts SLOW_LEADER = new CpuCosts(6_000, 2_000);
 
   @Test
   void lateWakeUpsCauseNoRefusal() {
@@ -49,6 +55,29 @@ class AdmissionScenariosTest {
   void overloadedVenueKeepsItsGoodput() {
     TimedRun run = createRun("small", 1.5, new CpuCosts(1_000, 20_000)).runLoad();
     assertThat(run.getGoodput()).as(run.toString()).isGreaterThan(0.9 * 13_500);
+  }
+
+  @Test
+  void leaderKeepsItsGoodputAtFourTimesItsCapacity() {
+    TimedRun run =
+        createRun(
+                "small",
+                1,
+                SLOW_LEADER,
+                "cluster.shardCount=1",
+                "workload.rate=50000",
+                "warmUpSeconds=2.5")
+            .runLoad();
+    assertThat(run.getGoodput()).as(run.toString()).isGreaterThan(0.9 * 13_000);
+  }
+
+  /** One flooding account would be at the back of the leader's queue. Four are not. */
+  @Test
+  void floodOfFourAccountsLeavesTheOthersTheirShare() {
+    TimedRun run =
+        createRun("flooding-accounts", 1, SLOW_LEADER, "cluster.shardCount=1", "workload.rate=6000")
+            .runLoad();
+    assertThat(run.getOrdinaryCommitRatio()).as(run.toString()).isGreaterThan(0.85);
   }
 
   private static TimedRun createRun(

@@ -13,8 +13,8 @@ import java.util.function.LongConsumer;
  * polls the actor, and then writes the output.
  */
 final class TimedLoop {
-  /** As the transport's budget for client input. */
-  private static final int MAX_REQUESTS_PER_ITERATION = 1_000;
+  /** As the transport's budget for client input in a lasting backlog. */
+  private static final long REQUEST_NS_PER_ITERATION = 3_000_000;
 
   private static final long ITERATION_CPU_NS = 20_000;
   private static final long SYNC_NS = 1_200_000;
@@ -84,7 +84,8 @@ final class TimedLoop {
     while (!tasks.isEmpty()) {
       tasks.remove().accept(clockNs);
     }
-    for (int count = 0; count < MAX_REQUESTS_PER_ITERATION && !requests.isEmpty(); count++) {
+    long requestsEndNs = clockNs + REQUEST_NS_PER_ITERATION;
+    while (clockNs < requestsEndNs && !requests.isEmpty()) {
       requests.remove().accept(clockNs);
     }
     actor.onInputEnd(clockNs);

@@ -10,6 +10,7 @@ import io.leglock.harness.scenario.FaultSpec;
 import io.leglock.harness.scenario.Scenario;
 import io.leglock.harness.scenario.ScenarioReader;
 import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.NameFormat;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,6 +45,8 @@ final class TimedRun {
   private Predicate<Group> isScored = group -> true;
   private int offeredCount;
   private int refusedCount;
+  private int ordinaryOfferedCount;
+  private int ordinaryCommitCount;
   private int pendingCount;
 
   /** Each of {@code overrides} is a {@code path=value} of the scenario. */
@@ -53,7 +56,8 @@ final class TimedRun {
             scenarioFile,
             Arrays.stream(overrides)
                 .map(override -> override.split("=", 2))
-                .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1])));
+                .collect(
+                    Collectors.toMap(pair -> pair[0], pair -> pair[1], (earlier, later) -> later)));
     cluster = new TimedCluster(scenario, costs);
     timeline = cluster.timeline;
     random = new SplittableRandom(scenario.seed());
@@ -107,6 +111,11 @@ final class TimedRun {
     return (double) commitLatenciesNs.getTotalCount() / offeredCount;
   }
 
+  /** Omits the scenario's {@code extraAccounts}. */
+  double getOrdinaryCommitRatio() {
+    return (double) ordinaryCommitCount / ordinaryOfferedCount;
+  }
+
   double getRefusalRatio() {
     return (double) refusedCount / offeredCount;
   }
@@ -133,9 +142,10 @@ final class TimedRun {
   public String toString() {
     StringBuilder line =
         new StringBuilder(
-            "%.2f%% committed, %.0f/s, p50 %d ms, p99 %d ms"
+            "%.2f%% committed, %.2f%% without extra accounts, %.0f/s, p50 %d ms, p99 %d ms"
                 .formatted(
                     100 * getCommitRatio(),
+                    100 * getOrdinaryCommitRatio(),
                     getGoodput(),
                     commitLatenciesNs.getValueAtPercentile(50) / MILLISECOND_NS,
                     commitLatenciesNs.getValueAtPercentile(99) / MILLISECOND_NS));
@@ -168,6 +178,12 @@ final class TimedRun {
       return;
     }
     offeredCount++;
+    String account = NameFormat.ACCOUNT.format(arrival.group().id().account());
+    if (scenario.workload().extraAccounts().stream()
+        .noneMatch(extra -> extra.account().equals(account))) {
+      ordinaryOfferedCount++;
+      ordinaryCommitCount += isCommitted ? 1 : 0;
+    }
     if (isCommitted) {
       commitLatenciesNs.recordValue(resultOffsetNs - arrival.offsetNs());
     } else if (result.status() == GroupStatus.ABORTED) {

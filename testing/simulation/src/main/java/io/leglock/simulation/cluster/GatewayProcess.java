@@ -15,6 +15,7 @@ import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.FeedPush;
+import io.leglock.protocol.message.client.IntakeNotice;
 import io.leglock.runtime.control.ConfigActor;
 import io.leglock.simulation.runtime.EventLoop;
 import io.leglock.simulation.runtime.SimulatedProcess;
@@ -78,6 +79,15 @@ public final class GatewayProcess extends SimulatedProcess implements ConfigHost
           running.setPolicyExpiry(isLeased ? Actor.NO_DEADLINE : 0);
           isActorLeased = isLeased;
         });
+  }
+
+  /** Delivers the notices of overloaded leaders, since no simulated thread is ever saturated. */
+  public void limitIntake(long accountIntervalNs) {
+    for (int shard = 0; shard < cluster.getShape().shardCount(); shard++) {
+      IntakeNotice notice = new IntakeNotice(shard, accountIntervalNs);
+      Address sender = cluster.getTopology().getReplicaAddress(shard, 0);
+      runOnActor(running -> running.onMessage(sender, notice, getClock().getNowNs()));
+    }
   }
 
   void reloadConfig() {

@@ -24,7 +24,8 @@ final class GatewayFaults {
     CONNECTION_RESET,
     LEASE_LOSS,
     DRAIN,
-    TOKEN_REPLACEMENT
+    TOKEN_REPLACEMENT,
+    INTAKE_LIMIT
   }
 
   private final Cluster cluster;
@@ -59,6 +60,7 @@ final class GatewayFaults {
       case MESSAGE_FAULT -> faults.addMessageFault(List.of(gateway), durationNs);
       case CONNECTION_RESET -> resetConnections(gateway.getAddress());
       case LEASE_LOSS -> suspendLease(gateway, durationNs);
+      case INTAKE_LIMIT -> limitIntake(durationNs);
       case DRAIN -> cluster.drawGatewaysInService();
       case TOKEN_REPLACEMENT -> {
         // A config change completes once each gateway has it, or has lost its lease.
@@ -67,6 +69,14 @@ final class GatewayFaults {
             .forEach(outdated -> suspendLease(outdated, durationNs));
         cluster.replaceRevocableToken();
       }
+    }
+  }
+
+  private void limitIntake(long durationNs) {
+    long intervalNs = random.nextLogUniform(100 * MILLISECOND_NS, 60 * SECOND_NS);
+    for (long delayNs = 0; delayNs < durationNs; delayNs += 200 * MILLISECOND_NS) {
+      faults.scheduleUnlessHealed(
+          delayNs, () -> cluster.getGateways().forEach(gateway -> gateway.limitIntake(intervalNs)));
     }
   }
 
