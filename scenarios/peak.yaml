@@ -9,7 +9,6 @@ cluster:
   nodeCount: 3
   replicaCount: 3
   gatewayCount: 0
-  laneCount: 6
   shardCount: 6
   lockTtlMs: 50
   tls: true

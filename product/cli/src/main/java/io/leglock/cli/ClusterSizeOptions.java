@@ -13,8 +13,6 @@ import picocli.CommandLine.Option;
 
 /** The options that size a new cluster. */
 final class ClusterSizeOptions {
-  private static final int HOST_LANE_COUNT = 6;
-
   @Option(names = "--venues", paramLabel = "N", description = "Venues (default: 4).")
   private @Nullable Integer venueCount;
 
@@ -100,13 +98,14 @@ final class ClusterSizeOptions {
     int defaultNodeCount = Math.max(ClusterSpec.DEFAULT_NODE_COUNT, coordinatorHostCount);
     ClusterSpec spec =
         applyOptions(
-            new ClusterSpec()
-                .setNodeCount(defaultNodeCount)
-                .setLaneCount(HOST_LANE_COUNT)
-                .setShardCount(
-                    Math.max(
-                        HOST_LANE_COUNT, Objects.requireNonNullElse(nodeCount, defaultNodeCount))),
-            coordinatorHostCount);
+                new ClusterSpec()
+                    .setNodeCount(defaultNodeCount)
+                    .setShardCount(
+                        Math.max(
+                            ClusterSpec.HOST_LANE_COUNT,
+                            Objects.requireNonNullElse(nodeCount, defaultNodeCount))),
+                coordinatorHostCount)
+            .useHostLaneCount();
     spec.setSpareCount(Objects.requireNonNullElse(spareCount, spareHostCount));
     return gatewayCount == null
         ? spec.setGatewayCount(Math.max(spec.getGatewayCount(), gatewayHostCount))

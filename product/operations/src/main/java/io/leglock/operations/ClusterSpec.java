@@ -17,11 +17,19 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterSpec {
   public static final int DEFAULT_NODE_COUNT = 3;
 
+  /** With hosts of their own, nodes commit most with a thread for each replica. */
+  public static final int HOST_LANE_COUNT = 6;
+
   int venueCount = 4;
   int nodeCount = DEFAULT_NODE_COUNT;
   int spareCount;
   int gatewayCount;
+
+  /**
+   * Nodes that share a machine commit most with few threads and logs; see journal/lane-count.md.
+   */
   int laneCount = 2;
+
   int lockTtlMs = 50;
   int symbolCount = 1_000;
   int accountCount = 3_000;
@@ -31,6 +39,7 @@ public final class ClusterSpec {
   @Nullable Boolean tls;
   @Nullable String secret;
   @Nullable Markets markets;
+  private boolean hasExplicitLaneCount;
   private int replicaCount;
   private int shardCount;
   private IntFunction<VenueConfig> venueSettings = venue -> createDefaultSettings();
@@ -77,7 +86,13 @@ public final class ClusterSpec {
   public ClusterSpec setLaneCount(int count) {
     requireRange("lane count", count, 1, ClusterConfig.MAX_LANE_COUNT);
     laneCount = count;
+    hasExplicitLaneCount = true;
     return this;
+  }
+
+  /** Selects {@link #HOST_LANE_COUNT}, unless {@link #setLaneCount} was called. */
+  public ClusterSpec useHostLaneCount() {
+    return hasExplicitLaneCount ? this : setLaneCount(HOST_LANE_COUNT);
   }
 
   /** The default gives each lane of each node one shard to lead. */

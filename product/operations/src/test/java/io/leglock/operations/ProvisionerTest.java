@@ -27,6 +27,12 @@ class ProvisionerTest {
   @TempDir Path root;
 
   @Test
+  void hostLaneCountReplacesOnlyTheDefault() {
+    assertThat(new ClusterSpec().useHostLaneCount().laneCount).isEqualTo(6);
+    assertThat(new ClusterSpec().setLaneCount(2).useHostLaneCount().laneCount).isEqualTo(2);
+  }
+
+  @Test
   void readsHostListAsUsersSaveIt() throws IOException {
     assertThat(
             readHosts(

@@ -120,7 +120,12 @@ public record RunHosts(
     }
     ClusterDirectory directory = new ClusterDirectory(root);
     Provisioner.provisionOwnHost(
-        directory, spec, hosts, basePort + Port.FIRST_PROCESS.offset, getName(), credentials);
+        directory,
+        spec.useHostLaneCount(),
+        hosts,
+        basePort + Port.FIRST_PROCESS.offset,
+        getName(),
+        credentials);
     return LocalCluster.open(directory);
   }
 }

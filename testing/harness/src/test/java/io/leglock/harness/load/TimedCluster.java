@@ -5,6 +5,7 @@ import io.leglock.client.ClientSettings;
 import io.leglock.coordinator.CoordinatorLane;
 import io.leglock.coordinator.ShardSettings;
 import io.leglock.harness.scenario.Scenario;
+import io.leglock.operations.ClusterSpec;
 import io.leglock.participant.ParticipantSettings;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountRange;
@@ -30,6 +31,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -66,7 +68,7 @@ final class TimedCluster {
     AccessPolicy policy = new AccessPolicy(Map.of(AccessPolicy.hashToken(TOKEN), grant), List.of());
     List<Address> lanes = new ArrayList<>();
     for (int node = 0; node < scenario.cluster().nodeCount(); node++) {
-      for (int lane = 0; lane < scenario.cluster().laneCount(); lane++) {
+      for (int lane = 0; lane < getLaneCount(scenario); lane++) {
         lanes.add(Address.ofCoordinator(node, lane));
       }
     }
@@ -123,10 +125,15 @@ final class TimedCluster {
     return new Topology(
         1,
         scenario.createMarkets().getCatalog(),
-        scenario.cluster().laneCount(),
+        getLaneCount(scenario),
         Collections.nCopies(nodeCount, unused),
         Collections.nCopies(scenario.cluster().venueCount(), unused),
         shards);
+  }
+
+  /** Each actor has a core of its own, as on many hosts. */
+  private static int getLaneCount(Scenario scenario) {
+    return Objects.requireNonNullElse(scenario.cluster().laneCount(), ClusterSpec.HOST_LANE_COUNT);
   }
 
   private <A extends Actor> A startActor(
