@@ -74,8 +74,9 @@ public final class LeaseInvariants {
   /** Checks the {@code decidedAt} of each committed group. */
   public void checkDecisionTimes() {
     for (GroupHistory group : history.getGroups()) {
-      Provenance provenance = group.outcome == null ? null : group.outcome.provenance();
-      if (provenance != null && group.outcome.isCommitted()) {
+      Provenance provenance =
+          group.outcome != null && group.outcome.isCommitted() ? group.outcome.provenance() : null;
+      if (provenance != null) {
         history.checkGroup(
             isWithinEveryTtl(
                 group,
