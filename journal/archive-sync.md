@@ -24,7 +24,7 @@ and the five ways shared its journal, so read only the order. Cells are mean ms.
 | Zeros ahead of the records | At most 0.3 ms, for twice the writes and a file whose length no longer ends its records. Not built. |
 | Direct I/O | At most 1 ms on a busy disk, but the outcome stream reads the newest records from the page cache. Not built. |
 | A small marker file with the outcome count | It would detect the loss, but `recover` could not restore a lost abort. Rejected. |
-| A second copy of each log entry, written during its replication | No wait at all, for twice the leader's log syncs and a new repair rule. It is the next step if this stage still matters. |
+| A second copy of each log entry, written during its replication | No wait at all, for twice the leader's log syncs and a new repair rule. It would [not keep the guarantee](leader-cache-misses.md#the-archives-sync). |
 
 `peak` for 10 s on one 32-core machine, alternately, with the first batch leader. The host was noisy and its disk slow: a venue's sync stage took 4 to 8 ms. Every run passed its audit.
 

@@ -58,6 +58,8 @@ shows that the entry was committed. So if the other replicas lost their tails an
 **The target of 95% is missed.** In the quiet run the load generator itself sent 450 ms late at p99, and 86,000 refusals were for the venues' session budget, probably after that burst. The nodes' warm-up
 ended at its limit of 20 s, since it needs about 30 s of the compiler and 40 venues compile meanwhile.
 
+Reusing one throwaway cluster for 100 rounds (`reused-warm-up.patch`) should have spared the compiler the code that creates it. In one run that node's compiler took 0.98 of the other two's time, and its lane the same CPU, so it was not kept.
+
 ## Wrong guesses
 
 - **The warm-up leaves code that is compiled for its in-memory network and disk.** It does, but a node without it used 1.02 of the CPU (one overloaded run).
