@@ -87,5 +87,9 @@ Every audit passed. Cells are the cores of the gateway threads; of the client th
 **Half of the CPU time is out of reach with this design.** The kernel has 43% of a gateway thread and BoringSSL 14%, which is the skeleton's whole 17 µs. The rest is flat: no method has over 1.5%, and
 the largest are first touches of a connection's cold objects. The copies between threads are 16% of a node's venue socket thread, and were left.
 
-With few, busy clients an embedded gateway takes 6 µs a group, against 14 on the lane (50,000 groups/s, one shard). 7% of that was one cast to an interface: the JVM caches each class's last
-such test, and the lane's thread kept replacing it.
+With one busy client, an embedded gateway takes 6 µs a group, against 14 on the lane (50,000 groups/s, one shard). 7% of that is in `GatewayActor.onRequest` itself. A wrong guess was that
+its cast contends with the lane for the JVM's type check cache: testing the class first changed nothing.
+
+That thread saturated only in overload. At 100,000 groups/s on six starved cores, it spent 47% of its time on the timers of its waiting requests, and committed nothing. The audit found 12 refused
+resubmissions, probably because a gateway that is silent for 5 s counts as an outage. With the leaders' overload shed at the gateway and at most 1,024 timers in each poll, one repeat passed the audit,
+and still committed only 4%. The two changes were not measured apart.

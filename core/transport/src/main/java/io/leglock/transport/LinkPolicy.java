@@ -7,7 +7,6 @@ import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.FeedMark;
 import io.leglock.protocol.message.client.LeaderNotice;
-import io.leglock.protocol.message.client.SubmitView;
 import java.util.EnumSet;
 import java.util.Set;
 
@@ -35,13 +34,9 @@ final class LinkPolicy {
 
   private LinkPolicy() {}
 
-  /**
-   * Tests for a submission's class first. The JVM caches each class's last interface test, and
-   * threads that test for different interfaces contend for that cache.
-   */
   static boolean isAllowed(Role sender, Role receiver, Message message) {
     return switch (sender) {
-      case CLIENT -> message instanceof SubmitView || message instanceof ClientRequest;
+      case CLIENT -> message instanceof ClientRequest;
       case VENUE -> VENUE_MESSAGE_TYPES.contains(message.getType());
       case COORDINATOR ->
           receiver == Role.CLIENT

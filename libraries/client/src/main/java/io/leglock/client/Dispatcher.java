@@ -35,6 +35,10 @@ final class Dispatcher implements LoadShedder.Owner {
   static final int PACED_BATCH_SIZE = 250;
 
   private static final long PACING_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** A gateway that runs a whole backlog's timers at once is silent, which looks like an outage. */
+  static final int MAX_TIMERS_PER_POLL = 1_024;
+
   private static final long LINK_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** Later redirects back off, since two nodes can name each other during an election. */
@@ -197,7 +201,9 @@ final class Dispatcher implements LoadShedder.Owner {
 
   /** Returns when to call it again. */
   long runTimers(long nowNs) {
-    while (requests.getNextTimerNs() <= nowNs) {
+    for (int count = 0;
+        count < MAX_TIMERS_PER_POLL && requests.getNextTimerNs() <= nowNs;
+        count++) {
       onTimer(requests.getNextDueRequest(), nowNs);
     }
     if (nowNs >= nextPacingNs) {

@@ -272,6 +272,20 @@ class ClientActorTest {
   }
 
   @Test
+  void runsTheTimersOfALargeBacklogOverSeveralPolls() {
+    ClientFixture large = new ClientFixture(ClientSettings.of("token"));
+    large.silentNodes.add(0);
+    IntStream.rangeClosed(0, Dispatcher.MAX_TIMERS_PER_POLL)
+        .forEach(unused -> large.submitGroup(GROUP));
+    long laterNs = large.nowNs + 600_000 * MILLISECOND_NS;
+
+    assertThat(large.client.poll(laterNs)).isLessThanOrEqualTo(laterNs);
+    assertThat(large.results).hasSize(Dispatcher.MAX_TIMERS_PER_POLL);
+    large.client.poll(laterNs);
+    assertThat(large.client.getOpenRequestCount()).isZero();
+  }
+
+  @Test
   void anUnreachableClusterRefusesSubmissionsAndLeavesStatusUnknown() {
     fixture.silentNodes.add(0);
     fixture.submitGroup(GROUP);

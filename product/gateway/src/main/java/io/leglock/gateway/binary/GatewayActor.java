@@ -169,8 +169,7 @@ public final class GatewayActor implements Actor {
       sessions.onHello(client, hello, hasLease(nowNs), nowNs);
       return;
     }
-    // A cast to an interface contends with a node's lanes; see LinkPolicy.isAllowed.
-    ClientRequest request = message instanceof SubmitView view ? view : (ClientRequest) message;
+    ClientRequest request = (ClientRequest) message;
     TraderSession session = sessions.findSession(client);
     if (session == null) {
       sendError(client, request, ErrorCode.UNAUTHENTICATED, "this connection has no valid token");
