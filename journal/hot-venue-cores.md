@@ -32,7 +32,7 @@ of 31 cores were busy, 9 of them in the quiet venues and 11 in the coordinators.
 
 ## Not built: a participant for each subset of shards
 
-That is the only option which divides the engine's work. Shared books behind one lock would bound its gain
+[A later prototype](venue-cost.md#dividing-the-engine) gained nothing. That is the only option which divides the engine's work. Shared books behind one lock would bound its gain
 near a factor of three, less what moving their cache lines between cores costs. It needs:
 
 - Several ledgers in the export, the audit and the handling of damage.
