@@ -151,6 +151,19 @@ class StartSchedulingTest {
   }
 
   @Test
+  void groupWaitsForABusyVenueThatHasStoppedAnswering() {
+    submitGroups(1, 16);
+    takeStartedAccounts();
+    script.advanceTime(6);
+    submitGroups(2, 1);
+    assertThat(takeStartedAccounts()).isEmpty();
+
+    List.of(0, 1).forEach(venue -> script.receiveYesVote(venue, 0));
+    script.advanceTime(1);
+    assertThat(takeStartedAccounts()).containsExactly(2);
+  }
+
+  @Test
   void lateVenueDelaysOnlyItsOwnGroupsAndThenHasThemRefused() {
     submitGroups(1, 4);
     takeStartedAccounts();

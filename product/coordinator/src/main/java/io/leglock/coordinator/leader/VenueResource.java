@@ -50,7 +50,7 @@ final class VenueResource implements Resource {
     if (!link.isAvailable()) {
       return unavailable;
     }
-    if (link.isLateFor(0)) {
+    if (link.isLateFor(0) || link.isStalled()) {
       return slow;
     }
     if (!link.hasGroupBudget(priority)) {

@@ -44,6 +44,7 @@ public final class VenueLink {
   private static final long UNREAD_INPUT_NS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long UNREACHABLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
   private static final long REPORT_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long STALL_MARGIN_NS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long NOT_AWAITING = Long.MAX_VALUE;
 
   /** One step of recovery. With a long lease, {@link #silent} comes too late to choose a route. */
@@ -129,6 +130,11 @@ public final class VenueLink {
   /** Returns whether every answer has missed the lease for longer than {@code durationNs}. */
   public boolean isLateFor(long durationNs) {
     return answerTimes.isLateSince(lane.getNowNs() - durationNs);
+  }
+
+  /** Returns whether a busy venue has stopped answering, so that a new group would likely fail. */
+  public boolean isStalled() {
+    return answerTimes.isStalledSince(lane.getNowNs() - lease.getRoundTripNs() - STALL_MARGIN_NS);
   }
 
   public boolean hasGroupBudget(Priority priority) {

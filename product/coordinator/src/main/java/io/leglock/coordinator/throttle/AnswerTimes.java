@@ -8,6 +8,9 @@ public final class AnswerTimes {
   /** Fewer messages than this can all be late by chance. */
   private static final int MIN_LATE_MESSAGE_COUNT = 4;
 
+  /** The fastest of this many RESERVEs is answered within about the median round trip. */
+  private static final int MIN_STALL_MESSAGE_COUNT = 16;
+
   private static final int LEASE_TO_REORDERING_RATIO = 5;
 
   private long leaseNs;
@@ -17,6 +20,8 @@ public final class AnswerTimes {
 
   private int sentSinceTimelyAnswerCount;
   private long lateFromNs = Long.MAX_VALUE;
+  private int reserveCountSinceAnswer;
+  private long unansweredSinceNs = Long.MAX_VALUE;
   private long lastReserveSentNs;
   private long latestAnsweredSentNs = Long.MIN_VALUE;
   private boolean hasReordered;
@@ -32,6 +37,9 @@ public final class AnswerTimes {
 
   public void onReserveSent(long nowNs) {
     lastReserveSentNs = nowNs;
+    if (++reserveCountSinceAnswer == MIN_STALL_MESSAGE_COUNT) {
+      unansweredSinceNs = nowNs;
+    }
     onSent(nowNs);
   }
 
@@ -42,12 +50,19 @@ public final class AnswerTimes {
   }
 
   public void onAnswered(long sentNs, long nowNs) {
+    reserveCountSinceAnswer = 0;
+    unansweredSinceNs = Long.MAX_VALUE;
     if (nowNs - sentNs < leaseNs) {
       sentSinceTimelyAnswerCount = 0;
       lateFromNs = Long.MAX_VALUE;
       hasReordered |= sentNs + reorderingNs <= latestAnsweredSentNs;
       latestAnsweredSentNs = Math.max(latestAnsweredSentNs, sentNs);
     }
+  }
+
+  /** Returns whether many RESERVEs were sent before {@code timeNs}, and nothing answered since. */
+  public boolean isStalledSince(long timeNs) {
+    return unansweredSinceNs < timeNs;
   }
 
   /** Returns whether every answer has missed the lease from before {@code timeNs} until now. */

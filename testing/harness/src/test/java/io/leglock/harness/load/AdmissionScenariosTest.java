@@ -50,6 +50,14 @@ class AdmissionScenariosTest {
     assertThat(run.getCommitRatio()).as(run.toString()).isGreaterThan(0.98);
   }
 
+  /** A pause of the hot venue fails the groups of about 35 ms, and any longer one no more. */
+  @Test
+  void groupsWaitThroughALongPauseOfTheHotVenue() {
+    String pause = "faults=[{action: pause, target: hot_venue, atSeconds: 0.1, durationMs: 150}]";
+    TimedRun run = createRun("small", 1, NORMAL, pause).runLoad();
+    assertThat(run.getCommitRatio()).as(run.toString()).isGreaterThan(0.95);
+  }
+
   /** The engine needs about 75 µs for a group, so it serves 13,500 of the 20,000 a second. */
   @Test
   void overloadedVenueKeepsItsGoodput() {
