@@ -7,7 +7,7 @@
  *
  * A venue's ledger is one bit: whether it has a sequence number that the copy lacks. A change of the
  * members that nobody confirms is a stated limit, so the model has neither its timeout nor an empty
- * set of members. N is the number of venues.
+ * set of members. Nor has it the other limit, a lagging voter with fewer than three members. N is the number of venues.
  * Each MUTANT value removes one rule and must produce a violation.
  */
 #ifndef N

@@ -9,7 +9,8 @@
   The rule now holds until the replica has caught up. One that has caught up in part counts as an old disk.
 - **First attempt:** Counting the empty logs as lost, which gives `DATA_LOST`. It passed the simulations. By reading, an outdated reply at a first start
   could report that stop falsely, and a shard that had lost nothing would have needed `recover`.
-- **Not fixed, for old disks:** The running replica gets the same replies as after a restart of two intact nodes. To treat each such restart as a cold start
-  would close the gap, but one dead venue would then stop all trading after an ordinary fault. That was rejected, and not built.
+- **At first not fixed, for old disks:** The running replica gets the same replies as after a restart of two intact nodes. To treat each such restart as a cold start
+  would close the gap, but one dead venue would then stop all trading after an ordinary fault. That was rejected until a cold start
+  [tolerated a dead venue](../venue-quorum.md#the-lagging-voter), and is now the rule from three open venues on.
 - **Cost:** Two emptied replicas no longer catch up from a current third until it restarts.
-- **Tests:** `RestartTest.emptiedMajorityWaitsUntilTheRunningVoterRestarts`, `emptiedReplicaKeepsItsFloorIfASecondIsEmptiedBeforeItCatchesUp`, and the expected failure `lagging_voter_trades_twice` for old disks.
+- **Tests:** `RestartTest.emptiedMajorityWaitsUntilTheRunningVoterRestarts`, `emptiedReplicaKeepsItsFloorIfASecondIsEmptiedBeforeItCatchesUp`, `PartialRestartTest`, and the simulation's `loss_with_lagging_voter`.

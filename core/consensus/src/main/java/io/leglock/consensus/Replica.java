@@ -40,6 +40,11 @@ public interface Replica {
     return false;
   }
 
+  /** Returns whether this or another voter is known to be past its cold start. */
+  default boolean hasContinuousVoter() {
+    return false;
+  }
+
   /** Returns whether this replica leads, and {@code node} is a responsive, caught-up voter. */
   boolean canTransferLeadership(int node);
 

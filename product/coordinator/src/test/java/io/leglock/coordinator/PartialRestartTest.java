@@ -23,6 +23,7 @@ class PartialRestartTest {
   void leaderOfRestartedVotersWaitsForAllButOneVenue() {
     ScriptedShard script = startServedShard();
     script.hasContinuousMajority = false;
+    script.hasContinuousVoter = true;
     script.startNextTerm();
     script.answerLogon(0, script.term, ShardProgress.NONE);
     script.advanceTime(1_000);

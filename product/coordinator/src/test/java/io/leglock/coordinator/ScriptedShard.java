@@ -75,6 +75,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
   boolean hasResigned;
   boolean hasLiveLeader = true;
   boolean hasContinuousMajority = true;
+  boolean hasContinuousVoter;
   List<Integer> caughtUpNodes = List.of();
   boolean isLeaderEligible = true;
   final Health[] healthByNode = {Health.BEST, Health.BEST, Health.BEST};
@@ -270,6 +271,11 @@ final class ScriptedShard implements ReplicaHost, Replica {
   @Override
   public boolean hasContinuousMajority() {
     return hasContinuousMajority;
+  }
+
+  @Override
+  public boolean hasContinuousVoter() {
+    return hasContinuousVoter;
   }
 
   @Override

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three venues that close, open and die, around cold starts. */
 class VenueQuorumTest {
@@ -190,6 +191,31 @@ class VenueQuorumTest {
   }
 
   @Test
+  void deadOneOfTwoOpenVenuesDelaysNoRestartWithAContinuousVoter() {
+    restartMajorityWithTwoOpenVenues();
+    assertThat(listAwaitedVenues()).isEmpty();
+    assertThat(readAbsentId()).containsExactly(ErrorCode.UNKNOWN);
+
+    runFor(300, 0);
+
+    assertThat(readAbsentId()).containsExactly(ErrorCode.NOT_FOUND);
+  }
+
+  /** The continuous voter lags, and its log lacks a trade of the ID at venue 1 alone. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/lagging-voter-trades-twice.md: fewer than three venues are open",
+      withExceptions = AssertionError.class)
+  void laggingVoterBeginsNoIdThatOnlyTheDeadOneOfTwoVenuesKnows() {
+    restartMajorityWithTwoOpenVenues();
+    runFor(300, 0);
+
+    submitToVenue(0);
+
+    assertThat(script.takeVenueMessages(0)).noneMatch(Reserve.class::isInstance);
+  }
+
+  @Test
   void quorumChangesOnceItsMembersConfirmOrAfterATimeout() {
     closeVenues(VenueSchedule.NEVER, 1, 2);
     runFor(2_900, 0);
@@ -224,6 +250,15 @@ class VenueQuorumTest {
     script.receiveFrom(2, new IntentReport(0, sequence, false, 0));
     script.commitLog();
     assertThat(script.shard.getOutcomeCount()).isOne();
+  }
+
+  private void restartMajorityWithTwoOpenVenues() {
+    closeVenues(VenueSchedule.NEVER, 2);
+    runFor(100, 0, 1, 2);
+    script.hasContinuousMajority = false;
+    script.hasContinuousVoter = true;
+    script.startNextTerm();
+    runFor(1, 0);
   }
 
   private void closeVenues(long closedUntilMs, int... venues) {

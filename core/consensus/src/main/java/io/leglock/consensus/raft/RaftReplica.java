@@ -130,6 +130,11 @@ final class RaftReplica implements Replica {
   }
 
   @Override
+  public boolean hasContinuousVoter() {
+    return machine.isPastColdStart() || probe.hasContinuousVoter(exchange.summarizeLog());
+  }
+
+  @Override
   public boolean canTransferLeadership(int node) {
     Leadership current = getLeadership();
     return current != null && current.canTransfer(node);

@@ -77,7 +77,7 @@ final class RestartProbe {
         || (reply != null && reply.leaderCommit() != null && reply.summary().term() == term);
   }
 
-  private boolean hasContinuousVoter(LogSummary own) {
+  boolean hasContinuousVoter(LogSummary own) {
     LogSummary latest = findLatest(own);
     return replies.entrySet().stream()
         .anyMatch(reply -> reply.getValue().isPastColdStart() && latest.hasVoter(reply.getKey()));

@@ -5,6 +5,7 @@ import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.VenueMembership;
 import io.leglock.coordinator.state.VenueQuorum;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 
 /**
@@ -45,12 +46,13 @@ final class QuorumUpdater {
     VenueMembership membership = context.state().getVenueMembership();
     VenueQuorum current = membership.getCurrent();
     VenueQuorum desired = lane.getVenueHours().getQuorum();
-    if (desired.equals(current) && membership.getNext() == null) {
+    VenueQuorum next = membership.getNext();
+    if (next == null && Objects.equals(desired, current)) {
       return;
     }
     if (current == null || current.permitsDirectChange(desired)) {
       setQuorum(desired);
-    } else if (marker == SequenceReplicator.NO_SEQUENCE || !desired.equals(membership.getNext())) {
+    } else if (marker == SequenceReplicator.NO_SEQUENCE || !Objects.equals(desired, next)) {
       log.append(new Command.ProposeVenueQuorum(desired));
       marker = sequences.appendMarker();
       awaitLog();

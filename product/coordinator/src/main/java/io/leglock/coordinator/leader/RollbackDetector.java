@@ -47,6 +47,12 @@ final class RollbackDetector {
   /** Has each verification from its proposal on, and each waiver once it is applied. */
   private final VenueVerifications verifications;
 
+  /**
+   * With fewer than three open venues, one dead venue would stop all trading after a restart of two
+   * nodes. So a voter that kept running counts as proof there, although it may lag.
+   */
+  private final boolean trustsContinuousVoter;
+
   private final int initialVenueCount;
   private final long startNs;
   private long lastVerificationNs;
@@ -74,7 +80,38 @@ final class RollbackDetector {
     verifications = context.state().getVerifications().createCopy();
     verifications.startTerm(term, newBounds);
     log.append(new Command.StartTerm(newBounds));
+    VenueQuorum quorum = context.state().getVenueMembership().getCurrent();
+    trustsContinuousVoter =
+        isColdStart
+            && quorum != null
+            && quorum.getCopyCount() < 2
+            && context.replica().hasContinuousVoter();
+    if (trustsContinuousVoter) {
+      restoreEarlierWaits(context.state().getVerifications());
+    }
     updateRefusal();
+  }
+
+  /**
+   * Each venue is still verified before its use, but only an earlier cold start makes others wait.
+   */
+  private void restoreEarlierWaits(VenueVerifications earlier) {
+    List<Integer> earlierAwaited = earlier.listVenues(State.AWAITED);
+    List<Integer> earlierSkipped = earlier.listVenues(State.SKIPPED);
+    for (int venue : listAwaitedVenues()) {
+      if (earlierSkipped.contains(venue)) {
+        verifications.endWait(venue, State.SKIPPED);
+        log.append(new Command.SkipVenueVerification(venue));
+      } else if (!earlierAwaited.contains(venue)) {
+        coverVenue(venue);
+      }
+    }
+  }
+
+  private void coverVenue(int venue) {
+    lane.getMetrics().countEvent("venue_covered");
+    verifications.endWait(venue, State.COVERED);
+    log.append(new Command.CoverVenue(venue));
   }
 
   /** No earlier leader's watermark has passed a group of its venue that has no outcome. */
@@ -155,7 +192,10 @@ final class RollbackDetector {
 
   /** Returns why no ID may read NOT_FOUND, or null. */
   @Nullable String findNotFoundDelay() {
-    List<Integer> venues = verifications.listBlockingVenues(lane.getVenueHours()::isClosed);
+    List<Integer> venues =
+        trustsContinuousVoter && isAwaitingLogons
+            ? verifications.listVenues()
+            : verifications.listBlockingVenues(lane.getVenueHours()::isClosed);
     return venues.isEmpty() ? null : describeWait(venues.get(0));
   }
 
@@ -254,9 +294,7 @@ final class RollbackDetector {
                 .allMatch(quorum -> quorum.toleratesAbsence(missingVenues.get(0)));
     for (int venue : listAwaitedVenues()) {
       if (hasReadQuorum || !missingVenues.contains(venue)) {
-        lane.getMetrics().countEvent("venue_covered");
-        verifications.endWait(venue, State.COVERED);
-        log.append(new Command.CoverVenue(venue));
+        coverVenue(venue);
       }
     }
     updateRefusal();
