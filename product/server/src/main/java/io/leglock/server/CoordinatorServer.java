@@ -145,9 +145,9 @@ final class CoordinatorServer implements Server, NodeShards {
     server.lanes.forEach(
         lane ->
             server.replicaHosts.addHost(
-                lane.host()::execute, lane.actor().getReplicaHost(), shard -> "shard " + shard));
+                lane.host(), lane.actor().getReplicaHost(), shard -> "shard " + shard));
     server.replicaHosts.addHost(
-        configHost::execute, configService.getReplicaHost(), generation -> "the config log");
+        configHost, configService.getReplicaHost(), generation -> "the config log");
     LeglockClient client = context.connectClient();
     if (context.self.fixPort() != 0) {
       GatewayServer.startFix(

@@ -173,6 +173,25 @@ class LeaderPathTest {
   }
 
   @Test
+  void delayOfAStarvedLeaderMovesNothingForItsPaths() {
+    starveReplicas(1_000);
+    delayLinks(List.of(preferred), Peers.ALL_VENUES);
+    starveReplicas(4_000);
+
+    assertThat(getEventCount("path_survey")).isPositive();
+    assertThat(getEventCount("leadership_handover_for_paths")).isZero();
+  }
+
+  @Test
+  void backlogOnTheGatewayConnectionsMovesNothing() {
+    faults.addSlowLinks(
+        new NetworkFaults.SlowLinks(List.of(preferred), cluster.getGateways(), 40 * Scheduler.MILLISECOND_NS));
+    runLoad(12_000);
+
+    assertThat(countElections()).isZero();
+  }
+
+  @Test
   void linkThatFailsAfterEachReturnGetsTheShardEverMoreRarely() {
     for (int second = 0; second < 65; second++) {
       Runnable healer =
@@ -195,6 +214,14 @@ class LeaderPathTest {
     scheduler.runFor(30 * Scheduler.SECOND_NS);
 
     assertThat(getEventCount("path_survey")).isEqualTo(surveyCount);
+  }
+
+  private void starveReplicas(int durationMs) {
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 20) {
+      replicas.forEach(node -> node.pauseFor(19 * Scheduler.MILLISECOND_NS));
+      workload.submitToAllVenues(0, result -> {});
+      scheduler.runFor(20 * Scheduler.MILLISECOND_NS);
+    }
   }
 
   /** The service lasts beyond the first hold, after which the preferred node is examined again. */

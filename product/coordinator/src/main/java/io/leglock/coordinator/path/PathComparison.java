@@ -50,7 +50,8 @@ final class PathComparison {
   void addGateways(List<RoundTrips> leader, List<RoundTrips> follower, boolean isLeaderCutOff) {
     int count = Math.max(leader.size(), follower.size());
     for (int index = 0; index < count; index++) {
-      boolean isGainTrusted = isLeaderCutOff || index < leader.size();
+      // Only the leader's connection has a backlog, so a delay on it shows nothing.
+      boolean isGainTrusted = isLeaderCutOff && index >= leader.size();
       addPath(1.0 / count, getByRank(leader, index), getByRank(follower, index), isGainTrusted);
     }
   }
@@ -64,14 +65,11 @@ final class PathComparison {
     return reachGain + (countsDelay ? delayGain : 0) - 2 * loss;
   }
 
-  boolean hasLessDelay() {
-    return delayGain > 0;
-  }
-
-  /** Queueing and jitter raise a mean more than a minimum, so neither makes a path worse. */
+  /** Queueing and jitter raise a mean more than a minimum, so both count against a difference. */
   private boolean isWorse(RoundTrips path, RoundTrips other) {
     long minMicros = path.count() == 0 ? UNANSWERED_MICROS : path.minMicros();
-    return other.count() > 0 && minMicros > other.meanMicros() * 5L / 4 + marginMicros;
+    long jitterMicros = path.meanMicros() - path.minMicros();
+    return other.count() > 0 && minMicros - jitterMicros > other.meanMicros() * 5L / 4 + marginMicros;
   }
 
   private static RoundTrips getByRank(List<RoundTrips> paths, int rank) {

@@ -43,6 +43,14 @@ public final class PathSurvey {
   /** Finds a slow path that causes no symptom, as with long locks. */
   private static final long ROUTINE_GAP_NS = TimeUnit.SECONDS.toNanos(10);
 
+  /** A lane that is this late has its own queues in every round trip, for the following time. */
+  private static final long LATE_LANE_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private static final long LATE_LANE_MEMORY_NS = TimeUnit.SECONDS.toNanos(3);
+
+  /** How many surveys in a row must find a better replica if their results are doubtful. */
+  private static final int CONFIRMATION_COUNT = 3;
+
   private final ShardContext context;
   private final LaneContext lane;
   private final VenueLinks venueLinks;
@@ -57,6 +65,8 @@ public final class PathSurvey {
   private long quietUntilNs = Long.MIN_VALUE;
   private long surveyedSubmissionCount;
   private boolean wasRequested;
+  private long lateUntilNs = Long.MIN_VALUE;
+  private int agreeingCount;
 
   public PathSurvey(ShardContext context, VenueLinks venueLinks) {
     this.context = context;
@@ -92,6 +102,9 @@ public final class PathSurvey {
    */
   public @Nullable SurveyResult poll(boolean isRequested, long logDelayNs) {
     long nowNs = lane.getNowNs();
+    if (Math.max(lane.getStandingDelayNs(), 1_000L * getLaneDelayMicros()) >= LATE_LANE_NS) {
+      lateUntilNs = nowNs + LATE_LANE_MEMORY_NS;
+    }
     boolean isNewSymptom = updateSuspectVenues();
     if ((isRequested && !wasRequested) || (isNewSymptom && nowNs >= quietUntilNs)) {
       gapNs = 0;
@@ -152,7 +165,7 @@ public final class PathSurvey {
     query = null;
     lastEndNs = lane.getNowNs();
     PathReport own = prober.createReport();
-    SurveyResult result = new SurveyResult();
+    SurveyResult result = new SurveyResult(lane.getNowNs() < lateUntilNs);
     // A deposed leader's query can have restarted the prober.
     if (own.surveyId() == current.surveyId()) {
       prober
@@ -160,14 +173,22 @@ public final class PathSurvey {
           .forEach(
               (node, report) -> result.addFollower(node, compare(own, report), report.isHeld()));
     }
+    agreeingCount = result.listBetterNodes(listNodes()).isEmpty() ? 0 : agreeingCount + 1;
+    if (result.isDoubtful() && agreeingCount > 0 && agreeingCount < CONFIRMATION_COUNT) {
+      gapNs = 0;
+      return null;
+    }
     return result;
   }
 
-  private PathComparison compare(PathReport own, PathReport follower) {
+  private int getLaneDelayMicros() {
     Health health = context.replica().getHealth(lane.getNode());
-    int delayMicros = health.equals(Health.INELIGIBLE) ? 0 : health.delayMicros();
+    return health.equals(Health.INELIGIBLE) ? 0 : health.delayMicros();
+  }
+
+  private PathComparison compare(PathReport own, PathReport follower) {
     PathComparison comparison =
-        new PathComparison(MIN_MARGIN_MICROS + (long) MARGIN_PER_LANE_DELAY * delayMicros);
+        new PathComparison(MIN_MARGIN_MICROS + (long) MARGIN_PER_LANE_DELAY * getLaneDelayMicros());
     for (int venue = 0; venue < Math.min(own.venues().size(), follower.venues().size()); venue++) {
       RoundTrips ownTrips = own.venues().get(venue);
       // While votes arrive, a probe without an answer only waits behind the leader's own traffic.

@@ -14,6 +14,19 @@ public final class SurveyResult {
   private final Map<Integer, PathComparison> comparisonsByNode = new HashMap<>();
   private final Set<Integer> heldNodes = new HashSet<>();
 
+  private final boolean isLeaderLate;
+
+  /** {@code isLeaderLate}: whether the leader's threads have recently run late. */
+  SurveyResult(boolean isLeaderLate) {
+    this.isLeaderLate = isLeaderLate;
+  }
+
+  /** Returns whether a queue or a pause, and not a path, can explain a difference. */
+  boolean isDoubtful() {
+    // After a recent handover, the cause may have come with the leadership.
+    return isLeaderLate || !heldNodes.isEmpty();
+  }
+
   void addFollower(int node, PathComparison comparison, boolean isHeld) {
     comparisonsByNode.put(node, comparison);
     if (isHeld) {
@@ -29,10 +42,7 @@ public final class SurveyResult {
 
   /** Returns the {@code candidates} with better paths, best first, and otherwise in their order. */
   public List<Integer> listBetterNodes(List<Integer> candidates) {
-    // A former leader that now has less delay shows that the delay comes with the leadership.
-    boolean countsDelay =
-        heldNodes.stream().map(this::getComparison).noneMatch(PathComparison::hasLessDelay);
-    Function<Integer, Double> scorer = node -> getComparison(node).computeScore(countsDelay);
+    Function<Integer, Double> scorer = node -> getComparison(node).computeScore(!isDoubtful());
     List<Integer> betterNodes =
         candidates.stream()
             .filter(node -> comparisonsByNode.containsKey(node) && scorer.apply(node) > 0)

@@ -35,15 +35,21 @@ public final class TunnelNetwork implements Network {
   /** A gateway sends a Hello every few seconds while it uses a tunnel. */
   private static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
-  /** A tunnel also bridges a slow handshake, which is no reason to move a leadership. */
+  /** A tunnel also bridges a slow handshake or a backlog, which is no reason to move a leadership. */
   private static final long MIN_LASTING_NS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final long MAX_REQUEST_GAP_NS = TimeUnit.SECONDS.toNanos(1);
 
   private static final class Tunnel {
     final Address client;
     final Address relay;
     final TunnelRequest opening;
     final long connectionId;
-    final long openedNs;
+    long lastInputNs;
+
+    /** Of the latest series of requests other than Hello, which has no long gap. */
+    long firstRequestNs;
+
     long lastRequestNs;
     long highestSequence;
 
@@ -55,7 +61,8 @@ public final class TunnelNetwork implements Network {
       this.relay = relay;
       this.opening = opening;
       this.connectionId = connectionId;
-      openedNs = nowNs;
+      lastInputNs = nowNs;
+      firstRequestNs = nowNs;
       lastRequestNs = nowNs;
     }
 
@@ -109,7 +116,11 @@ public final class TunnelNetwork implements Network {
     if (tunnel != null
         && body instanceof ClientRequest clientRequest
         && tunnel.tryRecordSequence(request.sequence())) {
-      tunnel.lastRequestNs = nowNs;
+      tunnel.lastInputNs = nowNs;
+      if (!(clientRequest instanceof Hello)) {
+        tunnel.firstRequestNs = nowNs - tunnel.lastRequestNs > MAX_REQUEST_GAP_NS ? nowNs : tunnel.firstRequestNs;
+        tunnel.lastRequestNs = nowNs;
+      }
       receiver.accept(tunnel.client, clientRequest);
     }
   }
@@ -119,13 +130,13 @@ public final class TunnelNetwork implements Network {
     return tunnelsByClient.values().stream()
         .anyMatch(
             tunnel ->
-                tunnel.lastRequestNs - tunnel.openedNs >= MIN_LASTING_NS
-                    && nowNs - tunnel.lastRequestNs < MIN_LASTING_NS);
+                tunnel.lastRequestNs - tunnel.firstRequestNs >= MIN_LASTING_NS
+                    && nowNs - tunnel.lastRequestNs <= MAX_REQUEST_GAP_NS);
   }
 
   public void closeIdleTunnels(Consumer<Address> disconnectListener, long nowNs) {
     for (Tunnel tunnel : List.copyOf(tunnelsByClient.values())) {
-      if (nowNs - tunnel.lastRequestNs >= IDLE_TIMEOUT_NS) {
+      if (nowNs - tunnel.lastInputNs >= IDLE_TIMEOUT_NS) {
         tunnelsByClient.remove(tunnel.client);
         tunnelsByConnectionId.remove(tunnel.connectionId);
         disconnectListener.accept(tunnel.client);
