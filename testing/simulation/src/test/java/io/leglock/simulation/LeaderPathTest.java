@@ -185,7 +185,8 @@ class LeaderPathTest {
   @Test
   void backlogOnTheGatewayConnectionsMovesNothing() {
     faults.addSlowLinks(
-        new NetworkFaults.SlowLinks(List.of(preferred), cluster.getGateways(), 40 * Scheduler.MILLISECOND_NS));
+        new NetworkFaults.SlowLinks(
+            List.of(preferred), cluster.getGateways(), 40 * Scheduler.MILLISECOND_NS));
     runLoad(12_000);
 
     assertThat(countElections()).isZero();

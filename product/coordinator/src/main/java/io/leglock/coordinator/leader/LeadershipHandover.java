@@ -53,6 +53,7 @@ final class LeadershipHandover {
   private final PathSurvey survey;
   private Step step = Step.LEADING;
   private int successor = -1;
+  private int pendingTarget = -1;
   private int preferredNode = -1;
   private long preferredSinceNs;
   private long lastHealthyNs;
@@ -197,6 +198,7 @@ final class LeadershipHandover {
     if (step == Step.DRAINING) {
       continueDrain();
     }
+    transferIfReady();
     if (!isInProgress()
         || lane.getNowNs() < stepDeadlineNs
         || context.replica().isTransferringLeadership()) {
@@ -235,11 +237,20 @@ final class LeadershipHandover {
           }
           int targetNode = mustLeave() ? findSuccessor(listDesiredNodes()) : successor;
           if (targetNode >= 0) {
-            context.replica().transferLeadership(targetNode);
+            pendingTarget = targetNode;
+            transferIfReady();
           } else {
             stepDeadlineNs = lane.getNowNs();
           }
         });
+  }
+
+  /** A follower is not ready for one round trip after a lost or reordered message. */
+  private void transferIfReady() {
+    if (pendingTarget >= 0 && context.replica().canTransferLeadership(pendingTarget)) {
+      context.replica().transferLeadership(pendingTarget);
+      pendingTarget = -1;
+    }
   }
 
   private long countUndecidedGroups() {
@@ -251,6 +262,7 @@ final class LeadershipHandover {
   private void enterStep(Step nextStep) {
     step = nextStep;
     stepNumber++;
+    pendingTarget = -1;
     undecidedCount = 0;
     // A leader that must leave would retry at once, so it waits until every vote has timed out.
     long voteNs = step == Step.DRAINING && mustLeave() ? lane.getSettings().getLeaseNs() : 0;

@@ -69,7 +69,8 @@ final class PathComparison {
   private boolean isWorse(RoundTrips path, RoundTrips other) {
     long minMicros = path.count() == 0 ? UNANSWERED_MICROS : path.minMicros();
     long jitterMicros = path.meanMicros() - path.minMicros();
-    return other.count() > 0 && minMicros - jitterMicros > other.meanMicros() * 5L / 4 + marginMicros;
+    return other.count() > 0
+        && minMicros - jitterMicros > other.meanMicros() * 5L / 4 + marginMicros;
   }
 
   private static RoundTrips getByRank(List<RoundTrips> paths, int rank) {

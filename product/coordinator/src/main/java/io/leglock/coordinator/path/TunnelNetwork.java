@@ -35,7 +35,9 @@ public final class TunnelNetwork implements Network {
   /** A gateway sends a Hello every few seconds while it uses a tunnel. */
   private static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
-  /** A tunnel also bridges a slow handshake or a backlog, which is no reason to move a leadership. */
+  /**
+   * A tunnel also bridges a slow handshake or a backlog, which is no reason to move a leadership.
+   */
   private static final long MIN_LASTING_NS = TimeUnit.SECONDS.toNanos(2);
 
   private static final long MAX_REQUEST_GAP_NS = TimeUnit.SECONDS.toNanos(1);
@@ -118,7 +120,8 @@ public final class TunnelNetwork implements Network {
         && tunnel.tryRecordSequence(request.sequence())) {
       tunnel.lastInputNs = nowNs;
       if (!(clientRequest instanceof Hello)) {
-        tunnel.firstRequestNs = nowNs - tunnel.lastRequestNs > MAX_REQUEST_GAP_NS ? nowNs : tunnel.firstRequestNs;
+        tunnel.firstRequestNs =
+            nowNs - tunnel.lastRequestNs > MAX_REQUEST_GAP_NS ? nowNs : tunnel.firstRequestNs;
         tunnel.lastRequestNs = nowNs;
       }
       receiver.accept(tunnel.client, clientRequest);
