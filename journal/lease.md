@@ -61,6 +61,19 @@ Three earlier runs at 28 ms, under a load average of 40, committed 57, 26 and (w
 - **The simulator's `minMs` is a minimum.** The first real run under the new `LATE_DECISION` rule had 2 violations in 11,198 commits, by 0.3 and
   0.6 ms. Ticks round a delay down by up to 1.5 ticks, so the stated 26.5 ms was false, and one fast RESERVE moves the bound for a second. A round trip
   disproves a value only if both directions are fast. The injector now keeps a stated minimum. On a real route, only the operator can.
+- **A disproof should be permanent.** In 5 of 6,000 simulated runs, a distant venue never traded again under one leader. Two of them had a faulty clock,
+  which measures too short a round trip. The others had none: a reply to an earlier leader's logon has that leader's time. Such a reply is now ignored,
+  and a disproof lasts 2 s and doubles each time.
+
+## The checker on real processes
+
+`distant-venue-faults.yaml` with 4 venues at 400 groups/s, one run each, on an overloaded host that put many decisions at the end of their lease:
+
+| Build | Decisions checked | `LATE_DECISION` |
+|---|---|---|
+| The product | 4,636 | 0 |
+| The leader adds 5 ms to each lease | 7,979 | 88 |
+| The venue keeps its sample across a clock step | 7,676 | 4 |
 
 ## Left
 

@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The leader's side of the lease rule. Times are in milliseconds from the first RESERVE. */
 class LeaseRuleTest {
@@ -117,6 +118,35 @@ class LeaseRuleTest {
     assertThat(disproved).hasValue(1);
     script.startNextTerm();
     assertThat(disproved).hasValue(0);
+  }
+
+  @Test
+  void eachDisproofLastsTwiceAsLongAsThePreviousOne() {
+    AtomicLong disproved =
+        script.lane.getMetrics().getGauge("venue_min_delay_disproved_shards", "venue", "V01");
+    setFarVenue(LeaseTerms.CLUSTER_TTL, 27, 56);
+    for (int expectedMs : List.of(2_000, 4_000, 8_000)) {
+      answerHeartbeat(LeaseTerms.CLUSTER_TTL, 27, 53);
+      script.advanceTime(expectedMs - 1);
+      answerHeartbeat(LeaseTerms.CLUSTER_TTL, 27, 56);
+      assertThat(disproved).hasValue(1);
+      script.advanceTime(1);
+      answerHeartbeat(LeaseTerms.CLUSTER_TTL, 27, 56);
+      assertThat(disproved).hasValue(0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-3_600_000, 3_600_000})
+  void ignoresTheReplyToTheLogonOfAnEarlierLeader(int clockDifferenceMs) {
+    script.commitLog();
+    script.startNextTerm();
+    answerHeartbeat(LeaseTerms.CLUSTER_TTL, 27, clockDifferenceMs);
+    script.answerLogon(2, script.term, ShardProgress.NONE);
+    setFarVenue(LeaseTerms.CLUSTER_TTL, 27, 56);
+    submitGroup();
+    Reserve reserve = (Reserve) script.takeVenueMessages(FAR).get(0);
+    assertThat(reserve.earliestArrivalNs()).isEqualTo(firstReserveNs + 27 * MILLISECOND_NS);
   }
 
   private void setFarVenue(int ttlMs, int minDelayMs, int roundTripMs) {

@@ -17,10 +17,19 @@ public final class VenueLease {
   /** A slow clock measures a round trip as shorter by at most 1 part in this many. */
   private static final int DRIFT_DIVISOR = 1_000;
 
+  /**
+   * A fault of this node's clock also shortens a round trip, so a disproof expires. Its duration
+   * doubles each time, so a false delay is soon ignored for good.
+   */
+  private static final long FIRST_DISPROOF_NS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final int MAX_DOUBLING_COUNT = 20;
+
   private final LaneContext lane;
   private final int clusterTtlMs;
   private final ProbeDelay pathDelay;
   private final int venue;
+  private final long createdNs;
   private final RoundTrips roundTrips;
   private long leaseNs;
 
@@ -29,8 +38,11 @@ public final class VenueLease {
 
   private long statedSinceNs = Long.MIN_VALUE;
 
-  /** Whether a round trip was shorter than twice {@link #statedDelayNs}. */
+  /** Whether a recent round trip was shorter than twice {@link #statedDelayNs}. */
   private boolean isDisproved;
+
+  private int disproofCount;
+  private long disproofEndNs;
 
   /** The stated delay once a round trip agrees with it, and 0 once one disproves it. */
   private long minDelayNs;
@@ -45,6 +57,7 @@ public final class VenueLease {
         new ProbeDelay(lane.getMetrics(), ProbeDelay.Kind.NETWORK, NameFormat.VENUE.format(venue));
     this.lane = lane;
     this.venue = venue;
+    this.createdNs = lane.getNowNs();
     this.roundTrips = new RoundTrips(lane.getMetrics(), venue);
     this.clusterTtlMs = lane.getSettings().lockTtlMs();
     this.leaseNs = lane.getSettings().getLeaseNs();
@@ -87,23 +100,39 @@ public final class VenueLease {
   }
 
   void onLogonReply(LeaseTerms terms, long logonSentNs) {
-    leaseNs = computeLeaseNs(terms.lockTtlMs());
     long nowNs = lane.readClockNs();
+    if (logonSentNs < createdNs || logonSentNs > nowNs) {
+      // The venue answers an earlier leader's logon with the current term, and that leader's time.
+      return;
+    }
+    leaseNs = computeLeaseNs(terms.lockTtlMs());
     long delayNs = TimeUnit.MICROSECONDS.toNanos(terms.minOneWayDelayMicros());
     if (delayNs != statedDelayNs) {
       // A logon that was sent before a change may have taken the earlier route.
       statedSinceNs = roundTrips.isEmpty() ? logonSentNs : nowNs;
       statedDelayNs = delayNs;
+      disproofCount = 0;
       setDisproved(false);
       setMinDelay(Math.min(minDelayNs, delayNs));
     }
     long sampleNs = nowNs - logonSentNs;
     if (logonSentNs >= statedSinceNs) {
-      setDisproved(isDisproved || sampleNs + sampleNs / DRIFT_DIVISOR < 2 * statedDelayNs);
+      checkStatedDelay(sampleNs, nowNs);
       setMinDelay(isDisproved ? 0 : statedDelayNs);
     }
     roundTrips.addSample(sampleNs, nowNs);
     pathDelay.recordDelay(sampleNs - 2 * minDelayNs);
+  }
+
+  private void checkStatedDelay(long roundTripNs, long nowNs) {
+    if (roundTripNs + roundTripNs / DRIFT_DIVISOR < 2 * statedDelayNs) {
+      disproofCount += isDisproved ? 0 : 1;
+      disproofEndNs =
+          nowNs + (FIRST_DISPROOF_NS << Math.min(disproofCount - 1, MAX_DOUBLING_COUNT));
+      setDisproved(true);
+    } else if (nowNs >= disproofEndNs) {
+      setDisproved(false);
+    }
   }
 
   /** Call it when the leadership ends. */
