@@ -7,6 +7,7 @@ import io.leglock.protocol.message.commit.LeaseTerms;
 import io.leglock.protocol.message.commit.VoteView;
 import io.leglock.protocol.metrics.ProbeDelay;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * What the lease rule knows of one venue: its TTL, its minimum one-way delay and its round trip.
@@ -28,7 +29,7 @@ public final class VenueLease {
   private final LaneContext lane;
   private final int clusterTtlMs;
   private final ProbeDelay pathDelay;
-  private final int venue;
+  private final AtomicLong disprovedShards;
   private final long createdNs;
   private final RoundTrips roundTrips;
   private long leaseNs;
@@ -56,7 +57,9 @@ public final class VenueLease {
     this.pathDelay =
         new ProbeDelay(lane.getMetrics(), ProbeDelay.Kind.NETWORK, NameFormat.VENUE.format(venue));
     this.lane = lane;
-    this.venue = venue;
+    this.disprovedShards =
+        lane.getMetrics()
+            .getGauge("venue_min_delay_disproved_shards", "venue", NameFormat.VENUE.format(venue));
     this.createdNs = lane.getNowNs();
     this.roundTrips = new RoundTrips(lane.getMetrics(), venue);
     this.clusterTtlMs = lane.getSettings().lockTtlMs();
@@ -145,9 +148,7 @@ public final class VenueLease {
   private void setDisproved(boolean value) {
     if (value != isDisproved) {
       isDisproved = value;
-      lane.getMetrics()
-          .getGauge("venue_min_delay_disproved_shards", "venue", NameFormat.VENUE.format(venue))
-          .addAndGet(value ? 1 : -1);
+      disprovedShards.addAndGet(value ? 1 : -1);
     }
   }
 

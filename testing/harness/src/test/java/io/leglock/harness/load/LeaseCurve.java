@@ -7,13 +7,16 @@ import java.nio.file.Path;
  * Prints in simulated time the results of the groups that use V07. Each argument is {@code
  * DISTANCE_MS:MIN_ONE_WAY_DELAY_MS:LOCK_TTL_MS}, or {@code reference} for all groups of small.yaml.
  */
-public final class LeaseCurve {
+final class LeaseCurve {
+  private LeaseCurve() {}
+
   public static void main(String[] arguments) {
     CpuCosts costs = new CpuCosts(4_000, 5_000);
     for (String point : arguments) {
       TimedRun run =
           point.equals("reference")
-              ? new TimedRun(Path.of("scenarios/small.yaml"), costs, "warmUpSeconds=1", "durationSeconds=5")
+              ? new TimedRun(
+                  Path.of("scenarios/small.yaml"), costs, "warmUpSeconds=1", "durationSeconds=5")
               : createDistantRun(point.split(":", -1), costs);
       System.out.println(point + " " + run.runLoad().toString().lines().findFirst().orElseThrow());
     }
