@@ -91,3 +91,8 @@ the vote's sync and batching, the DECISION entry and the CONFIRM's batching.
 
 The ticks add under a tenth to these. So no single stage holds the late locks, and 2% needs an overhead of about 10 ms. The two quiet runs on 32 cores had **1.4 and 2.1%**, and committed
 about 99.9%, at 52 / 82 and 52 / 90 ms. Their largest part was the DECISION entry, at 4.1 ms. A run with 1.8 cores of steal had 9.6%.
+
+## `hot-venue` and `ordered-sessions`
+
+Neither has run at full size since these changes. With one node, 6 venues and 19,000 groups/s on 5 busy cores, one audited run each, `hot-venue` committed 98.4% (49 / 109 ms) and
+`ordered-sessions` 98.1% (51 / 118 ms). Expired leases were 46% and 99% of their aborts. At that rate the books' base depth counts for more, so the first figure does not show that the target of 97% is met.
