@@ -152,3 +152,8 @@ In the first run the machine was full: 16.7 cores computed, 7.8 sent, 4.6 waited
 was 25 ms and their sum 182. The coordinators took 8.4 cores, the quiet venues 6.4, the gateways 4.8, the load 4.2 and the hot venue 0.8. The skeleton's whole run used about a fifth of the CPU time, in half the duration.
 
 `overload` offers 600,000 groups/s. In three alternating pairs of 6 s, with 2.3 to 4.4 cores of steal, 635c7052 committed 15,800, 20,400 and 24,700 a second, and ea209f87 75,000, 69,200 and 80,200. Every audit passed.
+
+## With the lease from each lock's start, and admission by standing delay
+
+**The question for separate machines.** The last runs there committed 30% where the skeleton committed 80%, and refused most of the rest. Do the new lease and admission close that gap,
+and which stage is left? The hosts are as before.
