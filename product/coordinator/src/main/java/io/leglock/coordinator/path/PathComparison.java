@@ -68,7 +68,7 @@ final class PathComparison {
   /** Queueing and jitter raise a mean more than a minimum, so both count against a difference. */
   private boolean isWorse(RoundTrips path, RoundTrips other) {
     long minMicros = path.count() == 0 ? UNANSWERED_MICROS : path.minMicros();
-    long jitterMicros = path.meanMicros() - path.minMicros();
+    long jitterMicros = (long) path.meanMicros() - path.minMicros();
     return other.count() > 0
         && minMicros - jitterMicros > other.meanMicros() * 5L / 4 + marginMicros;
   }
