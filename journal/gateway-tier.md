@@ -78,6 +78,23 @@ that doubled the messages, and each resent group needed an outcome, so the leade
 
 5,000 seeds of the simulation passed with gateways, and each of the eight mutants of the second hop fails by seed 61.
 
+## The hop of each interface
+
+`leglock benchmark` now compares with a client that passes no gateway. One node, one shard, two venues and the senders shared six cores of a busy machine, with TLS.
+The audit passed. Cells are the latency that the interface adds, in ms, in the order of the run. The first step of each interface also warmed it up.
+
+| Step | Added p50 | Added p99 | Control p50 |
+|---|---|---|---|
+| Java, 20,000/s, twice | 2.4, 0.9 | 4.0, 5.4 | 25.7, 12.6 |
+| Java, 500/s | 0.6 | 1.2 | 12.9 |
+| HTTP, 3,000/s and 5,000/s | 2.1, 1.2 | 10.4, 3.2 | 17.3, 9.5 |
+| HTTP, 500/s | 0.6 | 0.9 | 4.8 |
+| FIX, 3,000/s and 5,000/s | 0.9, 3.3 | 2.5, 17.3 | 6.8, 17.4 |
+| FIX, 500/s | 1.2 | -1.0 | 10.9 |
+
+The added latency follows the control's, and so the host's steal of 1 to 17%. **The target of 1 and 3 ms is met at low rates for Java and HTTP, and is not shown at high rates.** That needs a quiet machine.
+An earlier run, which ended with 24% of steal, had a control p50 of 12 to 128 ms, and its HTTP and FIX steps at 10,000/s were overloaded.
+
 ## Failures on the way
 - Merging by request ID alone would have given a client with consecutive IDs another group's outcome. The gateway now compares the groups.
 - The envelope first held a token's name, so a gateway's token could act as any admin. It now holds the token. Submissions, and halts over HTTP, still go by name.
