@@ -110,6 +110,9 @@ public final class DataLoss {
       liveness.awaitNewCommits(List.of(shard), openVenues);
       context.scheduler().runFor(1_000 * MILLISECOND_NS);
       reconnection = faults.cutLinks(List.of(laggingNode), cluster.listProcesses());
+    } else if (openVenues.size() < venues.size() && random.nextBoolean(0.7)) {
+      openVenues = venues.stream().filter(venue -> !oldOpenVenues.contains(venue)).toList();
+      liveness.awaitOpenVenues(openVenues);
     } else if (random.nextBoolean()) {
       openVenues = drawVenues(venues);
       liveness.awaitOpenVenues(openVenues);
