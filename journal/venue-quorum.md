@@ -77,7 +77,10 @@ that a continuous voter counts as before, and the issue stays listed.
 | Six mutants in the simulation | The first script did not catch the closed witness's report in 7 minutes. It now closes that witness in half of its runs, and seed 8 does. |
 | The script of the lagging voter, on real processes | `SHARD_STOPPED` with old disks and `NO_QUORUM` with empty ones. The ID did not start again. |
 | 500 groups/s on six venues for 100 s. Two and then three close, stop and reopen, one on an old and one on an empty disk. | 37,325 committed, 14,082 `VENUE_CLOSED`, no other failure. The audit passed. |
-| `restart-with-dead-venue.yaml`, six venues, 2,000 groups/s, on a machine with a load average of 45 | Trading resumed without a waiver, and the audit passed. |
+| `restart-with-dead-venue.yaml`, six venues, 2,000 groups/s, on a machine with a load average of 45 | Trading resumed without a waiver, and the audit passed. The machine was so overloaded that 11% committed, so the run times nothing. |
+| Six venues, three shards, one dead venue and no other load. All nodes are killed and started, three times. Load average 42. | Groups commit 7.3, 6.1 and 6.3 s after the start command. Not timed at peak or with 40 venues. |
+| 150 groups of each kind, one at a time over HTTP, on that cluster. One run. | Median 46.8 ms on one venue and 37.7 ms on two. With two venues open, so that none waits: 39.3 and 40.4 ms. All committed. |
+| Simulation, seeds 1,000 to 2,499 | None fails on `9cc767e5`. On `4c1f70e1`, seed 1233 violates `REVOCATION` at a gateway before any venue closes. Its cause was not found. |
 
 The status still warned of a low commit ratio while clients sent to closed venues, which only the run under load showed. Those
 refusals no longer count.
