@@ -62,7 +62,7 @@ So 99% is at the limit for `pausing-leader`, with 50 ms locks. The hot venue mis
 Two early runs of the new build, on shared cores at a load average of 78, committed 0.3 and under 2%, with lanes that ran for 0.13 of a core.
 With this controller and no shedding, `peak` on 3 shards committed 99.9% at 52 / 82 ms on a quiet machine.
 
-The final builds ran once each on shared cores, where the load was far beyond the starved hosts. Every audit passed. **The first two pairs favour the old build,** and all need repeating on a quiet machine.
+The final builds ran once each on shared cores, where the load was far beyond the starved hosts. Every audit passed. **The three pairs that ran one after the other favour the old build,** and all need repeating on a quiet machine.
 
 | Percent committed; cores of steal; load average | Before | Final |
 |---|---|---|
@@ -70,5 +70,6 @@ The final builds ran once each on shared cores, where the load was far beyond th
 | `flooding-accounts`, one shard, 63,000 groups/s | 10.8; 6.9; 102 | 3.2; 6.6; 75 |
 | The same, only the ordinary accounts | 10.8 | 14.7 |
 | `small` at 40,000 groups/s, with 30% of two processes' time stolen | 84.9; 5.5; 55 | 66.4; 6.9; 76 |
+| The same at 20,000 groups/s, both builds at the same time | 58.8; 5.2; 55 | 61.9; 5.4; 55 |
 
-In the last run the final build refused nothing as congested. With the old build on a less loaded machine, `common-timer` had committed 94.8%.
+At 40,000 groups/s neither build refused a group as congested. With the old build on a less loaded machine, `common-timer` had committed 94.8%.
