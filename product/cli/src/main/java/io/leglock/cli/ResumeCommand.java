@@ -18,7 +18,8 @@ import picocli.CommandLine.Option;
     name = "resume",
     description = {
       "Resumes the shards on which a node has crashed while another is dead.",
-      "Use it only if no running node's disk was restored from a copy. Otherwise outcomes can be lost."
+      "Use it only if no running node's disk was restored from a copy, and the named nodes' processes have ended.",
+      "A node that is only paused or partitioned must restart before it reconnects. Otherwise outcomes can be lost."
     })
 final class ResumeCommand implements Runnable {
   @Mixin private ClusterOption cluster = new ClusterOption();
@@ -87,6 +88,12 @@ final class ResumeCommand implements Runnable {
       throw new IllegalArgumentException(
           "--without \"%s\" is running: reconnect it to the other nodes, or stop it first"
               .formatted(name));
+    }
+    // A live process may hold a stop record, which the resumed start would not invalidate.
+    if (admin.hasOpenPort(process.name())) {
+      throw new IllegalArgumentException(
+          "--without \"%s\" accepts connections on port %d but does not answer, so it may be paused: kill its process first"
+              .formatted(name, process.httpPort()));
     }
     return process.name();
   }

@@ -18,6 +18,9 @@ import io.leglock.runtime.http.ResumeRequest;
 import io.leglock.runtime.monitor.NodeStatus;
 import io.leglock.storage.disk.FileLabel;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads and changes the state of processes over HTTP, from any host. It is thread-safe. */
 public final class AdminClient {
   private static final int MAX_CONCURRENT_REQUESTS = 64;
+  private static final int PORT_PROBE_TIMEOUT_MS = 1_000;
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final ClusterDirectory directory;
@@ -56,6 +60,23 @@ public final class AdminClient {
 
   public boolean isListening(String name) {
     return isAnswered(name, "/health");
+  }
+
+  /**
+   * Returns whether the HTTP port of {@code name} accepts a connection and keeps it open, as that
+   * of a paused process does. A port forwarder closes the connection if its process has ended.
+   */
+  public boolean hasOpenPort(String name) {
+    ProcessConfig process = config.getProcess(name);
+    Socket socket = new Socket();
+    try (socket) {
+      socket.connect(
+          new InetSocketAddress(process.host(), process.httpPort()), PORT_PROBE_TIMEOUT_MS);
+      socket.setSoTimeout(PORT_PROBE_TIMEOUT_MS);
+      return socket.getInputStream().read() >= 0;
+    } catch (IOException e) {
+      return e instanceof SocketTimeoutException && socket.isConnected();
+    }
   }
 
   public boolean isReady(String name) {

@@ -20,7 +20,11 @@ class DeadNodeRestartEndToEndTest {
       cluster.runCommand("cluster up " + CliCluster.SIZE_OPTIONS);
       try (BackgroundLoad load = new BackgroundLoad(cluster.directory)) {
         load.awaitCommits();
-        cluster.killProcesses("C0");
+        try (LocalCluster processes = LocalCluster.openDetached(cluster.directory)) {
+          processes.pauseAll(List.of("C0"));
+          cluster.assertCommandError("cluster resume --without C0", "may be paused");
+          processes.kill("C0");
+        }
         load.awaitCommits();
 
         restartNode(cluster, "C1", LocalCluster::stop);
