@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leglock.client.GroupResult;
 import io.leglock.client.LeglockClient;
 import io.leglock.operations.Polling;
+import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
@@ -27,6 +28,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Submits groups from a few threads, and remembers every outcome that the cluster reported. */
 final class BackgroundLoad implements AutoCloseable {
   private static final int THREAD_COUNT = 8;
+  private static final Set<AbortCode> RESTART_ABORT_CODES =
+      Set.of(
+          AbortCode.LEADER_CHANGED,
+          AbortCode.NOT_ADMITTED,
+          AbortCode.START_TIMEOUT,
+          AbortCode.VENUE_RECOVERING,
+          AbortCode.LEASE_EXPIRED,
+          AbortCode.LOCK_EXPIRED);
 
   private final ClusterDirectory directory;
   private final LocalDate tradeDate;
@@ -92,10 +101,13 @@ final class BackgroundLoad implements AutoCloseable {
 
   /**
    * Stops the load, and asserts that nearly all of it committed. If groups were interrupted, they
-   * do not count, and the others have half of the tolerance.
+   * may abort only because of the restart, and the others have half of the tolerance.
    */
   void stopLoad() {
     stopWorkers();
+    assertThat(
+            interruptedGroups.stream().map(outcomes::get).filter(outcome -> !outcome.isCommitted()))
+        .allSatisfy(outcome -> assertThat(outcome.abortReason().code()).isIn(RESTART_ABORT_CODES));
     Map<Group, Outcome> counted = new HashMap<>(outcomes);
     counted.keySet().removeAll(interruptedGroups);
     List<Outcome> aborts =
