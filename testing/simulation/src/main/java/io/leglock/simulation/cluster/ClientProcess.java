@@ -84,7 +84,7 @@ final class ClientProcess extends SimulatedProcess {
   void readStatus(GroupId id, int node, Consumer<GroupResult> resultConsumer) {
     Consumer<GroupResult> check =
         isRevoked
-            ? invariants.startRevokedRead(id)
+            ? invariants.startRevokedRead(address.index(), id)
             : invariants.startStatusRead(address.index(), id);
     ResultCallback callback = toCallback(check.andThen(resultConsumer));
     submitTask(0, nowNs -> actor.queryStatus(id, node, callback, nowNs));

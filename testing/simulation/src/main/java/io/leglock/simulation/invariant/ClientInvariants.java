@@ -81,7 +81,7 @@ public final class ClientInvariants implements MessageObserver {
       boolean isNotFound = result.status() == GroupStatus.NOT_FOUND;
       if (isNotFound || result.status() == GroupStatus.PENDING) {
         history.checkGroup(
-            group.firstOutcomeReportNs >= startNs && !group.clientsWithOutcome.contains(client),
+            group.firstOutcomeReportNs >= startNs && group.countOutcomeReports(client) == 0,
             Invariant.MONOTONIC_STATUS,
             group,
             result.status() + " follows an outcome");
@@ -101,17 +101,25 @@ public final class ClientInvariants implements MessageObserver {
   /** Like {@link #startSubmit}, after the revocation of the client's token has completed. */
   public Consumer<GroupResult> startRevokedSubmit(Group submitted, long startTimeoutNs) {
     // Since it counts as refused, the group must not begin unless another client submits it.
-    addSubmission(submitted, startTimeoutNs);
-    return startRevokedRead(submitted.id());
+    GroupHistory group = addSubmission(submitted, startTimeoutNs);
+    return result -> checkRevokedResult(group, result);
   }
 
-  public Consumer<GroupResult> startRevokedRead(GroupId id) {
-    return result ->
-        history.checkGroup(
-            result.outcome() == null && result.status() != GroupStatus.PENDING,
-            Invariant.REVOCATION,
-            history.getGroup(id),
-            "a revoked token got " + result.status());
+  /**
+   * Like {@link #startStatusRead}, after the revocation of the client's token has completed. A call
+   * from before the revocation can still get its outcome, and the client then reports that outcome
+   * for its open reads too.
+   */
+  public Consumer<GroupResult> startRevokedRead(int client, GroupId id) {
+    GroupHistory group = history.getGroup(id);
+    int initialReportCount = group.countOutcomeReports(client);
+    return result -> {
+      if (result.outcome() != null && group.countOutcomeReports(client) > initialReportCount) {
+        history.recordOutcome(group, result.outcome());
+      } else {
+        checkRevokedResult(group, result);
+      }
+    };
   }
 
   /** A clock that leaves its drift bound voids the conversion of deadlines. */
@@ -149,6 +157,14 @@ public final class ClientInvariants implements MessageObserver {
     return history.getGroup(id).key != null;
   }
 
+  private void checkRevokedResult(GroupHistory group, GroupResult result) {
+    history.checkGroup(
+        result.outcome() == null && result.status() != GroupStatus.PENDING,
+        Invariant.REVOCATION,
+        group,
+        "a revoked token got " + result.status());
+  }
+
   private GroupHistory addSubmission(Group submitted, long startTimeoutNs) {
     GroupHistory group = history.addGroup(submitted);
     group.lastStartDeadlineNs =
@@ -164,7 +180,7 @@ public final class ClientInvariants implements MessageObserver {
           group,
           "reported before any replica archived it");
       history.recordOutcome(group, outcome);
-      group.clientsWithOutcome.add(client);
+      group.outcomeCountsByClient.merge(client, 1, Integer::sum);
       group.firstOutcomeReportNs = Math.min(group.firstOutcomeReportNs, scheduler.getNowNs());
     }
   }

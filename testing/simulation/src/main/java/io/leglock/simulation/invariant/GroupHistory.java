@@ -30,7 +30,9 @@ final class GroupHistory {
   /** The true time at which each venue's first yes vote reached {@link #reservingLeader}. */
   final Map<Integer, Long> voteArrivalsNs = new TreeMap<>();
 
-  final Set<Integer> clientsWithOutcome = new TreeSet<>();
+  /** How many outcomes each client has reported for calls that began with a valid token. */
+  final Map<Integer, Integer> outcomeCountsByClient = new TreeMap<>();
+
   History.@Nullable GroupKey key;
   @Nullable Address reservingLeader;
   @Nullable Outcome outcome;
@@ -48,6 +50,10 @@ final class GroupHistory {
   GroupHistory(Group group) {
     this.group = group;
     group.legs().forEach(leg -> venues.add(leg.venue()));
+  }
+
+  int countOutcomeReports(int client) {
+    return outcomeCountsByClient.getOrDefault(client, 0);
   }
 
   boolean hasOpenLock(int venue) {
