@@ -142,7 +142,7 @@ class StartSchedulingTest {
       script.discardMessages();
       submitGroups(index, 30);
     }
-    assertThat(script.takeErrorCodes()).hasSizeBetween(1, 30).containsOnly(ErrorCode.OVERLOADED);
+    assertThat(script.takeErrorCodes()).hasSize(30).containsOnly(ErrorCode.OVERLOADED);
 
     advanceIdleShard(1_010);
     script.discardMessages();
@@ -196,9 +196,12 @@ class StartSchedulingTest {
     setWindowLimit(500);
     script.receiveFrom(0, new Vote(0, 0, null, List.of(ScriptedShard.createFill(0)), 35));
     advanceWithHeartbeats(10);
-    assertThat(takeStartedAccounts()).hasSizeBetween(1, 30);
-    advanceIdleShard(80);
-    assertThat(takeStartedAccounts()).hasSizeGreaterThanOrEqualTo(70);
+    assertThat(takeStartedAccounts()).hasSizeBetween(1, 20);
+    // Without the delay, all 100 groups start in this interval.
+    advanceWithHeartbeats(25);
+    assertThat(takeStartedAccounts()).hasSizeBetween(30, 60);
+    advanceIdleShard(55);
+    assertThat(takeStartedAccounts()).hasSizeGreaterThanOrEqualTo(40);
   }
 
   @Test
