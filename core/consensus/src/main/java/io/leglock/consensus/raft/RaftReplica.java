@@ -135,6 +135,11 @@ final class RaftReplica implements Replica {
   }
 
   @Override
+  public int getPrecedingTerm() {
+    return applier.getPrecedingTerm();
+  }
+
+  @Override
   public boolean canTransferLeadership(int node) {
     Leadership current = getLeadership();
     return current != null && current.canTransfer(node);
