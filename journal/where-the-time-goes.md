@@ -157,3 +157,126 @@ was 25 ms and their sum 182. The coordinators took 8.4 cores, the quiet venues 6
 
 **The question for separate machines.** The last runs there committed 30% where the skeleton committed 80%, and refused most of the rest. Do the new lease and admission close that gap,
 and which stage is left? The hosts are as before.
+
+### 6984ef27 on separate machines
+
+This build had no [shedding at the gateways](shedding-at-gateways.md), and ran six lanes. These are all four runs, in order. Both audits passed. The skeleton has no faults, TLS or audit,
+and its latencies are those of the median client host. All 3,000 clients connected in 3.1 and 3.3 s. The idle round trip was 2.2 ms.
+
+| Run | Committed | Refused | Lease expired | p50 / p99, ms | Cores of steal: all hosts; the worst |
+|---|---|---|---|---|---|
+| **`full-size`, 30 s** | **39.0%,** and 45.2% outside the faults | 25% | 32% | **161 / 1,049** | 33; 5.0 |
+| Skeleton | 73.9% | | 20% | 85 / 192 | 31; 4.5 |
+| `full-size` with 3 shards and no faults, 20 s | 57.0% | 19% | 23% | 122 / 758 | 31; 4.9 |
+| Skeleton | 71.5% | | 21% | 94 / 158 | 34; 4.3 |
+
+The limit is counted as in the first table. A cell is the mean and p99 of the committed groups, in ms.
+
+| Stage | Limit | `full-size` | 3 shards, no faults |
+|---|---|---|---|
+| Late sending in the client | 0 | 1.8 / 25 | 1.7 / 20 |
+| Client to gateway and back | 2.2 | 48.4 / 827 | 14.1 / 62 |
+| Gateway to leader and back | 2.2 | 45.5 / 742 | 27.9 / 537 |
+| Admission queue | 0 | 34.8 / 841 | 13.5 / 556 |
+| Three log entries (means) | 8.1 | 34.6 | 29.8 |
+| Venues: network and batching | 4.4 | 32.3 | 24.7 |
+| Venues: injected delay | 21.6 | 21.6 | 21.7 |
+| Venues: engines; syncs | 0; 1 | 7.0; 6.2 | 4.2; 4.2 |
+| The archive's sync | 0 | 7.8 / 28 | 6.2 / 20 |
+| **Sum; the clients' mean** | **39.5** | **240.1; 242.9** | **148.2; 146.1** |
+| Stream delay at p99 | | 297 | 34 |
+
+| Cores in `full-size` | Computing | Sending: kernel and interrupts | On disk | Stolen | Waiting |
+|---|---|---|---|---|---|
+| Coordinators | 1.6 to 2.9 | 1.6 to 2.2 | 0.6 to 1.0 | 0.1 to 1.4 | 1.9 to 2.4 |
+| Hot venue | 0.9 | 1.1 | 0.4 | 2.0 | 3.6 |
+| Quiet venues | 0.5 to 0.8 | 0.8 to 1.4 | 0.8 to 2.0 | 0.3 to **5.0** | 0.7 to 4.0 |
+| Gateways | 0.9 to 1.0 | 1.3 to 1.9 | 0 | 0.4 to **3.5** | 2.0 to 5.2 |
+| Clients, of 4 cores | 0.2 to 0.6 | 0.3 to 0.9 | 0 | 0.1 to 2.4 | 0.7 to 2.9 |
+
+**The gap narrowed from 50 points to 35, and is not closed.** The two sets of runs did not alternate, so the hosts may explain some of that.
+
+- **The aborts came from two slower machines.** Two hosts of quiet venues lost 3.9 to 5.0 of their 8 cores in all four runs. Of the groups that met them, 59% and 41% aborted in `full-size`, and 70% and 33% with three shards.
+  The skeleton lost a fifth of its groups to the lease too, so these hosts allow no run near 99%.
+- **Refusals are most of the difference from the skeleton.** In `full-size` the leaders counted 818,000 for `VENUE_SLOW`, 353,000 for `VENUE_CONGESTED`, 264,000 for `VENUE_NO_BUDGET` and 223,000 for `SHARD_CONGESTED`, warm-up included.
+  With three shards, `SHARD_CONGESTED` had 707,000: the busiest lane ran for 0.83 of a core, on a host with 2.4 idle ones.
+- **The slowest commits waited,** in the admission queue and between gateway and leader, for over 500 ms at p99 even without faults. The slow hosts had under 2% of their commits above the p99.
+
+### 53558fb5 on one machine
+
+32 AMD EPYC cores that ran nothing else, with TLS and fsync. `full-size` ran for 30 s after its 30 s of warm-up. A leader crashes at 7.5 s, a gateway at 15 s, and a leader pauses for 2 s at 22.5 s.
+These are all twelve runs, in order down each column. **Every audit passed.** The skeleton has 3,000 clients, four gateways and `leaseFromLock`, and no TLS, faults or audit.
+A cell is percent committed; p50 / p99 in ms; cores of steal.
+
+| | First round | Second | Third |
+|---|---|---|---|
+| Skeleton | 99.8; 43 / 70; 0 | 99.9; 40 / 73; 0 | 99.9; 41 / 71; 0 |
+| eb26c309 | 46.6; 132 / 833; 1.7 | 71.5; 102 / 776; 0 | 71.2; 100 / 672; 0 |
+| **53558fb5** | **64.7; 100 / 932; 0.2** | **82.2; 74 / 602; 0** | **78.4; 79 / 669; 0** |
+| 53558fb5 with 3 shards on 3 lanes | 85.9; 69 / 551; 0 | 86.4; 76 / 627; 0.1 | 88.1; 69 / 469; 0 |
+
+| The same runs outside their faults | First round | Second | Third |
+|---|---|---|---|
+| eb26c309 | 52.0; 123 / 681 | 80.9; 95 / 454 | 79.9; 95 / 515 |
+| 53558fb5 | 68.9; 90 / 738 | 89.0; 69 / 262 | 83.6; 75 / 461 |
+| 53558fb5 with 3 shards on 3 lanes | 92.4; 68 / 224 | 92.0; 74 / 295 | 94.4; 66 / 146 |
+
+In the two rounds without steal, the gain is 7 and 11 points, and 21 and 28 ms at p50. The first round's 18 points owe something to the old build's steal. The ranges of the two builds overlap, and p99 shows no clear gain.
+The clients connected in 1.8 to 1.9 s, against 2.4 to 2.7. The streams' delay was 12 to 23 ms at p99, and the longest failover 207 to 249 ms.
+
+| Stage, mean / p99 in ms | Limit | eb26c309, second round | 53558fb5, first | Second | Third |
+|---|---|---|---|---|---|
+| Late sending | 0 | 3.3 / 28 | 3.0 / 39 | 1.4 / 12 | 1.5 / 13 |
+| Client to gateway and back | 0 | 23.9 / 382 | 12.6 / 162 | 5.1 / 29 | 5.7 / 40 |
+| Gateway to leader and back | 0 | 12.2 / 70 | 13.3 / 131 | 7.2 / 74 | 8.0 / 81 |
+| Admission queue | 0 | 16.2 / 698 | 36.0 / **860** | 12.0 / **567** | 15.3 / **677** |
+| Three log entries (means) | 1.5 | 21.9 | 28.6 | 22.1 | 23.2 |
+| Venues: network and batching | 0 | 14.3 | 12.6 | 9.2 | 10.2 |
+| Venues: injected delay | 23 | 22.6 | 22.9 | 23.1 | 23.1 |
+| Venues: engines; syncs | 0; 1 | 6.2; 6.4 | 4.9; 5.3 | 3.7; 4.4 | 3.9; 4.6 |
+| The archive's sync | 0 | 5.9 / 19 | 5.5 / 18 | 4.2 / 12 | 4.5 / 14 |
+| **Sum; the clients' mean** | **25.5** | **132.9; 133.2** | **144.7; 143.0** | **92.3; 92.1** | **99.7; 98.8** |
+
+| Cores in the third round, the median | Computing | System calls | Waiting for a core | Threads waiting for the disk | Busiest thread: running; waiting for a core |
+|---|---|---|---|---|---|
+| Coordinators | 5.3 | 1.9 | 3.9 | 4.1 | **0.83; 0.14** |
+| Gateways | 3.3 | 2.0 | 2.5 | 0 | 0.62; 0.16 |
+| Hot venue | 0.8 | 0.2 | 0.6 | 0.5 | 0.49; 0.18 |
+| 39 quiet venues | 3.9 | 2.1 | 6.3 | 12.0 | 0.14; 0.15 |
+| Load generator | 2.9 | 1.7 | 1.8 | 0 | 0.60; 0.18 |
+| The machine | 16.7 | 5.5, and 2.6 in interrupts | | 3.2 idle, and 3.1 otherwise | 0 stolen |
+
+| Mean of each second's percent committed | Seconds 0 to 6 | 7 to 14, after the leader's crash | 15 to 21, after the gateway's | 22 to 29, after the pause |
+|---|---|---|---|---|
+| First round | 70 | 69 | 63 | 58 |
+| Second | 98 | 78 | 79 | 75 |
+| Third | 95 | 80 | 74 | 68 |
+
+**Why the last were last: they waited in the admission queue.** Its p99 is nearly the whole group's. **The target of 99% is missed. What stands in the way:**
+
+- **One lane is full.** In all three rounds the busiest thread was a coordinator's lane, which ran or waited for a core for 0.96 to 0.97 of the time. `OVERLOADED` is 79 to 88% of the losses, and expired leases 8 to 16%.
+  The leaders' first cause is `SHARD_CONGESTED`. They count far fewer refusals than the clients get, so the gateways probably shed the rest; their counters were not read.
+- **The rate stays low after a fault.** A failover takes a quarter of a second, but in the second round no second after the tenth reached 91%. The likely cause is that a survivor's lane
+  [has two leaders](lane-count.md#decision) while the restarted node compiles its code. That has not been measured by itself.
+- **The default layout is not the fastest here.** Three shards on three lanes committed 4 to 21 points more in each round, with about the same CPU. Six shards on three lanes were not run.
+- **The machine has little slack.** It had 23 to 25 busy cores, and threads waited 15 to 17 cores' worth for one. The venues and the load generator took 11.5 of the cores.
+- **A log entry takes 7 to 10 ms,** against a limit of 0.5. The three are the largest part of the mean above the limit, except in the first round.
+
+### Other scenarios at 53558fb5
+
+These are all sixteen runs, on another such machine, with two clients and without the skeleton. There was no time for a third round. **Every audit passed.** The first row has the default warm-up, and
+**the others only 10 s,** so their figures may include compilation. Cells are as above, and the floor is 22 / 50 ms.
+
+| Scenario | Seconds | First round | Second | Main losses |
+|---|---|---|---|---|
+| `peak` | 12 | 99.8; 58 / 94; 0.1 | 99.9; 50 / 75; 0 | Expired leases |
+| `peak --rate 2000` | 8 | 99.98; 37 / 59; 0 | 100; 36 / 58; 0 | |
+| `peak-faults --rate 300000` | 15 | 45.1; 127 / 1,026; 0.7 | 54.7; 94 / 920; 0.1 | `OVERLOADED`; 135,000 and 164,000 commits a second |
+| `overload` | 6 | 20.1; 204 / 1,039; 0.2 | 27.7; 604 / 1,458; 0 | `OVERLOADED`; 121,000 and 166,000 commits a second |
+| `common-timer` | 8 | 99.9; 264 / 580; 0 | 99.9; 262 / 580; 0 | |
+| `pausing-leader` | 8 | 98.8; 35 / 100; 0 | 98.7; 38 / 108; 0 | Expired leases |
+| `hot-venue` | 8 | 91.4; 67 / 94; 0.1 | 67.1; 115 / 994; **5.2** | Locked liquidity, and expired leases under steal |
+| `ordered-sessions` | 8 | 98.2; 55 / 92; 0.1 | 97.7; 57 / 107; 0.2 | Expired leases |
+
+**Unexplained.** `peak --rate 2000` kept 11 to 12 cores busy, against 18.5 at 150,000 groups/s. In `common-timer` the admission queue's p99 is 982 ms, above the whole group's 580,
+so that stage does not describe the same groups as the total there.
