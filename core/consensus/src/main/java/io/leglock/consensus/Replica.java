@@ -45,11 +45,6 @@ public interface Replica {
     return false;
   }
 
-  /** Returns the term of the entry before the first one of the current leadership, or 0. */
-  default int getPrecedingTerm() {
-    return 0;
-  }
-
   /** Returns whether this replica leads, and {@code node} is a responsive, caught-up voter. */
   boolean canTransferLeadership(int node);
 

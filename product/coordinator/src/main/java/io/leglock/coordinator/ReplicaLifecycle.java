@@ -41,9 +41,6 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
     BEHIND_ARCHIVE
   }
 
-  /** The applied state when this process's {@link ShardLeader} lost {@code term}. */
-  private record LeadershipEnd(int term, long nextSequence) {}
-
   private static final long OPENING_STEP_NS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long DAMAGED_TERM_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -69,8 +66,6 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
   private @Nullable Replica replica;
 
   private @Nullable ShardLeader leader;
-  private int leaderTerm;
-  private @Nullable LeadershipEnd lastLeadershipEnd;
   private long proposedConfigRevision;
   private boolean caughtUp;
   private Leadership leadership = Leadership.NONE;
@@ -391,7 +386,6 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
   @Override
   public void onLeadershipAcquired(int term) {
     leadership = Leadership.LEADING;
-    leaderTerm = term;
     proposedConfigRevision = 0;
     configReader.startRead(Objects.requireNonNull(replica));
     if (!archive.isIntact()) {
@@ -409,28 +403,13 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
                 index, lane, Objects.requireNonNull(replica), state, archive, outcomeOutbox),
             term,
             isColdStart || !replica.hasContinuousMajority(),
-            computeSequenceBound(replica.getPrecedingTerm()),
             announcer);
     announcer.run();
-  }
-
-  /**
-   * Returns the lowest sequence number that no venue can know of, unless the log has lost entries.
-   * A leader sends only numbers that it has applied, and only after its first entry has committed.
-   * So if this process led {@code precedingTerm}, the entries that it applied later do not count.
-   */
-  private long computeSequenceBound(int precedingTerm) {
-    return lastLeadershipEnd != null && lastLeadershipEnd.term() == precedingTerm
-        ? lastLeadershipEnd.nextSequence()
-        : state.getNextSequence();
   }
 
   @Override
   public void onLeadershipLost() {
     leadership = Leadership.NONE;
-    if (leader != null) {
-      lastLeadershipEnd = new LeadershipEnd(leaderTerm, state.getNextSequence());
-    }
     closeLeader();
   }
 }

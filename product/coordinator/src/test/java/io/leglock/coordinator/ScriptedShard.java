@@ -76,7 +76,6 @@ final class ScriptedShard implements ReplicaHost, Replica {
   boolean hasLiveLeader = true;
   boolean hasContinuousMajority = true;
   boolean hasContinuousVoter;
-  int precedingTerm;
   List<Integer> caughtUpNodes = List.of();
   boolean isLeaderEligible = true;
   final Health[] healthByNode = {Health.BEST, Health.BEST, Health.BEST};
@@ -140,16 +139,6 @@ final class ScriptedShard implements ReplicaHost, Replica {
     proposedEntries.clear();
     pendingReads.clear();
     shard.lifecycle.onLeadershipAcquired(++term);
-  }
-
-  /** Starts a new term, whose election commits the proposed entries. */
-  void startNextTermWithProposedEntries() {
-    shard.poll();
-    shard.lifecycle.onLeadershipLost();
-    while (!proposedEntries.isEmpty()) {
-      shard.lifecycle.apply(proposedEntries.remove());
-    }
-    startNextTerm();
   }
 
   void answerLogons() {
@@ -287,11 +276,6 @@ final class ScriptedShard implements ReplicaHost, Replica {
   @Override
   public boolean hasContinuousVoter() {
     return hasContinuousVoter;
-  }
-
-  @Override
-  public int getPrecedingTerm() {
-    return precedingTerm;
   }
 
   @Override

@@ -216,74 +216,6 @@ class VenueQuorumTest {
   }
 
   @Test
-  void unappliedBeginOfAFormerLeaderHidesNoLostGroup() {
-    electAfterUnappliedBegin(/* precedingTerm= */ script.term);
-    runFor(1_000, 0);
-    assertThat(script.shard.getOutcomeCount()).isZero();
-    script.discardMessages();
-    script.shard.readStatus(script.createRequester(), createOneVenueGroup(0).id());
-    assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.UNKNOWN);
-
-    script.answerLogon(1, script.term, new ShardProgress(1, 1));
-    script.commitLog();
-
-    assertThat(script.shard.lifecycle.getStop()).isNotNull();
-    assertThat(script.shard.getOutcomeCount()).isZero();
-  }
-
-  @Test
-  void unappliedBeginAbortsOnlyAfterAReadQuorumEvenUnderALaterLeader() {
-    electAfterUnappliedBegin(/* precedingTerm= */ script.term);
-    runFor(1, 0);
-    restartWithVenues(0);
-    runFor(1_000, 0);
-    assertThat(script.shard.getOutcomeCount()).isZero();
-
-    runFor(400, 0, 1);
-
-    assertThat(script.shard.getOutcomeCount()).isOne();
-    assertThat(script.shard.lifecycle.getStop()).isNull();
-  }
-
-  @Test
-  void noWatermarkPassesALoweredBoundBeforeTheVerificationIsApplied() {
-    electAfterUnappliedBegin(/* precedingTerm= */ script.term);
-    script.answerLogon(2, script.term, ShardProgress.NONE);
-    script.lastLogonByVenue.clear();
-
-    script.advanceTime(100);
-
-    assertThat(script.lastLogonByVenue.get(2).watermark()).isZero();
-  }
-
-  @Test
-  void beginThatAnotherLeaderCommittedIsNoEvidenceOfARollback() {
-    electAfterUnappliedBegin(/* precedingTerm= */ script.term + 1);
-
-    script.answerLogon(1, script.term, new ShardProgress(1, 1));
-    runFor(1, 0);
-
-    assertThat(script.shard.lifecycle.getStop()).isNull();
-    assertThat(script.shard.getOutcomeCount()).isOne();
-  }
-
-  /** Venue 1 knows sequence 0 from a lost group, and only the former leader's log has another. */
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/uncommitted-begin-hides-rollback.md: the former leader has restarted",
-      withExceptions = AssertionError.class)
-  void unappliedBeginOfARestartedLeaderHidesNoLostGroup() {
-    script.submitGroup(createOneVenueGroup(0));
-    script.startNextTermWithProposedEntries();
-    restartWithVenues();
-
-    script.answerLogon(1, script.term, new ShardProgress(1, 1));
-    script.commitLog();
-
-    assertThat(script.shard.lifecycle.getStop()).isNotNull();
-  }
-
-  @Test
   void quorumChangesOnceItsMembersConfirmOrAfterATimeout() {
     closeVenues(VenueSchedule.NEVER, 1, 2);
     runFor(2_900, 0);
@@ -318,16 +250,6 @@ class VenueQuorumTest {
     script.receiveFrom(2, new IntentReport(0, sequence, false, 0));
     script.commitLog();
     assertThat(script.shard.getOutcomeCount()).isOne();
-  }
-
-  /** The leader proposes sequence 0, loses its term, and is elected by two restarted replicas. */
-  private void electAfterUnappliedBegin(int precedingTerm) {
-    script.submitGroup(createOneVenueGroup(0));
-    script.hasContinuousMajority = false;
-    script.precedingTerm = precedingTerm;
-    script.term++;
-    script.startNextTermWithProposedEntries();
-    assertThat(script.shard.lifecycle.state.getNextSequence()).isOne();
   }
 
   private void restartMajorityWithTwoOpenVenues() {

@@ -26,7 +26,6 @@ final class Applier {
   private @Nullable SnapshotImage storedSnapshot;
   private @Nullable PendingCheckpoint checkpoint;
   private int announcedTerm;
-  private int precedingTerm;
 
   Applier(
       ReplicatedStateMachine machine,
@@ -54,11 +53,6 @@ final class Applier {
     return announcedTerm;
   }
 
-  /** Returns the term of the entry before the last announced leadership, or 0. */
-  int getPrecedingTerm() {
-    return precedingTerm;
-  }
-
   /** Returns the membership at the applied index. */
   Membership getMembership() {
     return membership;
@@ -76,7 +70,6 @@ final class Applier {
     }
     while (position.index() < commitIndex) {
       Entry entry = entries.getEntry(position.index() + 1);
-      int previousTerm = position.term();
       position = entry.getPosition();
       if (entry.data() != null) {
         machine.apply(entry.data());
@@ -86,7 +79,6 @@ final class Applier {
         log.writeCommit(entry.index());
       } else if (entry.term() == leaderTerm) {
         announcedTerm = leaderTerm;
-        precedingTerm = previousTerm;
         machine.onLeadershipAcquired(leaderTerm);
       }
     }

@@ -135,11 +135,6 @@ final class RaftReplica implements Replica {
   }
 
   @Override
-  public int getPrecedingTerm() {
-    return applier.getPrecedingTerm();
-  }
-
-  @Override
   public boolean canTransferLeadership(int node) {
     Leadership current = getLeadership();
     return current != null && current.canTransfer(node);

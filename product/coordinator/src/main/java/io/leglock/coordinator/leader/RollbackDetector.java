@@ -53,9 +53,6 @@ final class RollbackDetector {
    */
   private final boolean trustsContinuousVoter;
 
-  /** Whether the log has sequence numbers past the bounds of this cold start. */
-  private final boolean hasLoweredBounds;
-
   private final int initialVenueCount;
   private final long startNs;
   private long lastVerificationNs;
@@ -70,7 +67,6 @@ final class RollbackDetector {
       CommandLog log,
       int term,
       boolean isColdStart,
-      long sequenceBound,
       Runnable verificationListener) {
     this.context = context;
     this.lane = context.lane();
@@ -80,10 +76,9 @@ final class RollbackDetector {
     initialVenueCount = lane.getTopology().catalog().manifest().initialVenueCount();
     startNs = lane.getNowNs();
     lastVerificationNs = startNs;
-    List<ShardProgress> newBounds = isColdStart ? computeBounds(context, sequenceBound) : List.of();
-    hasLoweredBounds = isColdStart && sequenceBound < context.state().getNextSequence();
+    List<ShardProgress> newBounds = isColdStart ? computeBounds(context) : List.of();
     verifications = context.state().getVerifications().createCopy();
-    verifications.startTerm(term, newBounds, context.state().getNextSequence());
+    verifications.startTerm(term, newBounds);
     log.append(new Command.StartTerm(newBounds));
     VenueQuorum quorum = context.state().getVenueMembership().getCurrent();
     trustsContinuousVoter =
@@ -120,7 +115,8 @@ final class RollbackDetector {
   }
 
   /** No earlier leader's watermark has passed a group of its venue that has no outcome. */
-  private static List<ShardProgress> computeBounds(ShardContext context, long nextSequence) {
+  private static List<ShardProgress> computeBounds(ShardContext context) {
+    long nextSequence = context.state().getNextSequence();
     // The log can name a venue that this node's config does not list yet.
     int venueCount =
         Stream.concat(
@@ -174,12 +170,7 @@ final class RollbackDetector {
 
   Set<Integer> listUnverifiedVenues() {
     Set<Integer> venues = new HashSet<>(verifications.listVenues());
-    int venueCount = lane.getTopology().catalog().venueCount();
-    if (hasLoweredBounds && context.state().getVerifications().getLastTerm() != term) {
-      // A watermark would exceed a bound that the next leader can inherit without the verification.
-      IntStream.range(0, venueCount).forEach(venues::add);
-    }
-    IntStream.range(initialVenueCount, venueCount)
+    IntStream.range(initialVenueCount, lane.getTopology().catalog().venueCount())
         .filter(venue -> !isVerified(venue))
         .forEach(venues::add);
     return venues;
@@ -220,7 +211,6 @@ final class RollbackDetector {
         () -> {
           venues.forEach(venue -> verifications.endWait(venue, State.SKIPPED));
           updateRefusal();
-          verificationListener.run();
           requester.sendReply(new WaiverReply(request.requestId(), listAwaitedVenues()));
         });
   }
@@ -230,16 +220,8 @@ final class RollbackDetector {
     return verifications.precedesColdStart(group.getSequence());
   }
 
-  /**
-   * Any venue of an undecided group may have executed it, so each gets time to say so. A group past
-   * the bounds has no lock, and its ID may have traded elsewhere, so it waits like a new one. The
-   * bounds of a recovery, which clears the quorum, say nothing about a group's locks.
-   */
+  /** Any venue of an undecided group may have executed it, so each gets time to say so. */
   boolean canAbort(LeaderGroupState group) {
-    if (context.state().getVenueMembership().getCurrent() != null
-        && verifications.exceedsAwaitedBound(group.getSequence())) {
-      return false;
-    }
     return isAwaitingLogons
         ? group.listVenues().stream().allMatch(this::isVerified)
         : group.listVenues().stream().anyMatch(this::isVerified);
@@ -253,9 +235,6 @@ final class RollbackDetector {
     // A running venue gets time to log on, since it may know of more than the quorum must.
     if (awaitedVenueRefusal != null && lane.getNowNs() >= lastVerificationNs + LOGON_WAIT_NS) {
       coverVenues();
-      if (awaitedVenueRefusal == null) {
-        verificationListener.run();
-      }
     }
   }
 

@@ -83,18 +83,15 @@ public final class ShardLeader implements GroupListener {
    *
    * @param isColdStart whether a majority of the replicas may have restarted since the last
    *     leadership
-   * @param sequenceBound the lowest sequence number that a venue can know of only after a rollback
    * @param announcer tells the clients that this node leads the shard
    */
-  public ShardLeader(
-      ShardContext context, int term, boolean isColdStart, long sequenceBound, Runnable announcer) {
+  public ShardLeader(ShardContext context, int term, boolean isColdStart, Runnable announcer) {
     this.context = context;
     this.lane = context.lane();
     this.term = term;
     this.log = new CommandLog(context, term);
     this.rollbackDetector =
-        new RollbackDetector(
-            context, log, term, isColdStart, sequenceBound, this::abortInheritedGroups);
+        new RollbackDetector(context, log, term, isColdStart, this::abortInheritedGroups);
     if (isColdStart) {
       log.append(Command.StartHistory.createRandom(lane.getRandom()));
     }

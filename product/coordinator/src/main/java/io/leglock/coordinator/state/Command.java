@@ -184,7 +184,7 @@ public sealed interface Command extends Encodable {
 
     @Override
     public void applyTo(ShardState state, int term) {
-      state.getVerifications().startTerm(term, bounds, state.getNextSequence());
+      state.getVerifications().startTerm(term, bounds);
     }
 
     @Override

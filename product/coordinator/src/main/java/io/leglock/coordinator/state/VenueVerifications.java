@@ -38,12 +38,12 @@ public final class VenueVerifications implements Encodable {
   }
 
   /** A venue that is still unverified keeps its earlier bound. */
-  public void startTerm(int term, List<ShardProgress> newBounds, long nextSequence) {
+  public void startTerm(int term, List<ShardProgress> newBounds) {
     lastTerm = term;
     if (newBounds.isEmpty()) {
       return;
     }
-    coldStartSequence = nextSequence;
+    coldStartSequence = newBounds.get(0).nextSequence();
     verifiedVenues.clear();
     verificationByVenue.replaceAll((venue, earlier) -> earlier.withState(State.AWAITED));
     for (int venue = 0; venue < newBounds.size(); venue++) {
@@ -56,18 +56,6 @@ public final class VenueVerifications implements Encodable {
   /** Returns whether a rollback may have lost an outcome of the begun group {@code sequence}. */
   public boolean precedesColdStart(long sequence) {
     return sequence < coldStartSequence;
-  }
-
-  /**
-   * Returns whether the inherited group {@code sequence} is past the bound of an awaited venue. Its
-   * leader then never applied its BEGIN, since each later group follows a {@link SequenceGaps gap}.
-   */
-  public boolean exceedsAwaitedBound(long sequence) {
-    return precedesColdStart(sequence)
-        && verificationByVenue.values().stream()
-            .filter(verification -> verification.state() == State.AWAITED)
-            .mapToLong(verification -> sequence - verification.bound().nextSequence())
-            .anyMatch(distance -> distance >= 0 && distance < SequenceGaps.MIN_LENGTH);
   }
 
   /** A venue that has seen more than its ledger's copy showed stops the shard again. */
