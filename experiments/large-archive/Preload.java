@@ -7,13 +7,18 @@ import io.leglock.consensus.log.SnapshotImage;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
 import io.leglock.coordinator.state.ShardState;
+import io.leglock.harness.load.GroupSampler;
+import io.leglock.harness.scenario.ScenarioReader;
+import io.leglock.harness.scenario.Workload;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
+import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.metrics.Metrics;
@@ -23,97 +28,145 @@ import io.leglock.storage.archive.ShardArchive;
 import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.log.FileLog;
-import java.io.IOException;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 
 /**
- * Writes the archive of C0 and the logs of C0 to C2 after many aborted groups, with one shard per
- * lane. A log is labelled with its node, so only the archive can be copied to the others.
- * Arguments: the cluster directory, the shard count and the outcome count.
+ * Writes the archive of C0 and the logs of every node after many groups of the reference workload.
+ * A log is labelled with its node, so only the archive can be copied to the others.
+ *
+ * <p>Arguments: the cluster directory, the counts of outcomes, nodes, lanes, shards and venues, and
+ * any number of trade dates, which get equal consecutive shares of the outcomes.
  */
 public final class Preload {
   private static final int TERM = 1;
-  private static final int BATCH_GROUP_COUNT = 1_000;
+  private static final int THREAD_COUNT = 3;
+  private static final int BATCH_GROUP_COUNT = 250;
+  private static final double ABORT_RATIO = 0.005;
+  private static final long MID_TICKS = 10_000;
 
-  /** Eight times the peak rate. The small index merges keep up, and the large ones are left due. */
-  private static final int GROUPS_PER_SECOND = 1_200_000;
+  /** A leg above this quantity trades at two prices. */
+  private static final long LEVEL_QUANTITY = 100;
 
-  private static final List<Leg> LEGS = List.of(new Leg(0, 0, Side.BUY, 1, 1), new Leg(1, 0, Side.BUY, 1, 1));
+  /** The decision times are those of this rate, and end at the start of the preload. */
+  private static final int GROUPS_PER_MS = 150;
 
-  private Preload() {}
+  private final Workload workload = ScenarioReader.readFile(Path.of("scenarios/peak.yaml"), Map.of()).workload();
+  private final long endMs = System.currentTimeMillis();
+  private final int shardCount;
+  private final int venueCount;
+  private final long shardGroupCount;
+  private final List<LocalDate> tradeDates;
+
+  private Preload(long outcomeCount, int shardCount, int venueCount, List<LocalDate> tradeDates) {
+    this.shardCount = shardCount;
+    this.venueCount = venueCount;
+    this.tradeDates = tradeDates;
+    shardGroupCount = outcomeCount / shardCount;
+  }
 
   public static void main(String[] arguments) throws Exception {
     Path root = Path.of(arguments[0]);
-    Path dataDirectory = root.resolve("data");
+    int nodeCount = Integer.parseInt(arguments[2]);
+    int laneCount = Integer.parseInt(arguments[3]);
+    int shardCount = Integer.parseInt(arguments[4]);
+    Preload preload =
+        new Preload(
+            Long.parseLong(arguments[1]),
+            shardCount,
+            Integer.parseInt(arguments[5]),
+            List.of(arguments).stream().skip(6).map(LocalDate::parse).toList());
     FileLabel clusterLabel = FileLabel.ofCluster(new ClusterDirectory(root).readConfig().clusterId());
-    int shardCount = Integer.parseInt(arguments[1]);
-    long outcomeCount = Long.parseLong(arguments[2]);
-    ExecutorService threads = Executors.newFixedThreadPool(shardCount);
-    try (ArchiveStore store = ArchiveStore.open(dataDirectory.resolve("C0/archive"), clusterLabel, new DiskFaults())) {
-      List<Callable<Void>> tasks = new ArrayList<>();
-      for (int index = 0; index < shardCount; index++) {
-        int shard = index;
+    List<Future<byte[]>> snapshots = new ArrayList<>();
+    ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT);
+    try (ArchiveStore store = ArchiveStore.open(root.resolve("data/C0/archive"), clusterLabel, new DiskFaults())) {
+      for (int shard : IntStream.range(0, shardCount).toArray()) {
         ShardArchive archive = store.openArchive(shard);
-        tasks.add(() -> {
-          byte[] snapshot = fillArchive(archive, shard, shardCount, outcomeCount / shardCount);
-          String logName = "log-" + shard;
-          for (String node : List.of("C0", "C1", "C2")) {
-            FileLabel label = clusterLabel.resolve(node).resolve(logName);
-            writeLog(dataDirectory.resolve(node).resolve(logName), label, shard, snapshot);
-          }
-          return null;
-        });
+        snapshots.add(threads.submit(() -> preload.fillArchive(archive, shard)));
       }
-      for (Future<Void> result : threads.invokeAll(tasks)) {
-        result.get();
+      for (Future<byte[]> snapshot : snapshots) {
+        snapshot.get();
       }
     } finally {
       threads.shutdown();
     }
+    Membership membership = Membership.createInitial(IntStream.range(0, nodeCount).boxed().toList());
+    for (int node = 0; node < nodeCount; node++) {
+      for (int lane = 0; lane < laneCount; lane++) {
+        FileLabel label = clusterLabel.resolve("C" + node).resolve("log-" + lane);
+        try (FileLog log = FileLog.open(root.resolve("data/C" + node + "/log-" + lane), label, () -> {}, new DiskFaults())) {
+          for (int shard = lane; shard < shardCount; shard += laneCount) {
+            ShardLog shardLog = new ShardLog(log, shard);
+            shardLog.writeTerm(TERM, -1);
+            shardLog.writeSnapshot(new SnapshotImage(new LogPosition(TERM, 100), membership, snapshots.get(shard).get()));
+          }
+          log.flush();
+        }
+      }
+    }
   }
 
-  private static byte[] fillArchive(ShardArchive archive, int shard, int shardCount, long groupCount) throws InterruptedException {
-    ShardState state = new ShardState(archive, 4, new Metrics());
+  /** Returns the shard's snapshot. */
+  private byte[] fillArchive(ShardArchive archive, int shard) throws InterruptedException {
+    ShardState state = new ShardState(archive, 1_024, new Metrics());
     SplittableRandom random = new SplittableRandom(-1L - shard);
-    long startMs = System.currentTimeMillis();
-    for (long sequence = 0; sequence < groupCount; ) {
+    GroupSampler sampler = new GroupSampler(workload, venueCount, random);
+    for (long sequence = 0; sequence < shardGroupCount; ) {
       List<Command> commands = new ArrayList<>();
-      for (int index = 0; index < BATCH_GROUP_COUNT; index++) {
-        commands.add(new Command.Begin(Encoded.of(new Group(drawId(random, shard, shardCount), LEGS)), Encoded.of(Submitter.UNKNOWN)));
-        commands.add(new Command.DecideAbort(sequence++, AbortReason.of(AbortCode.NO_LIQUIDITY)));
+      for (long end = Math.min(shardGroupCount, sequence + BATCH_GROUP_COUNT); sequence < end; sequence++) {
+        Group group = drawGroup(sampler, random, shard, sequence);
+        Submitter submitter = new Submitter("admin", random.nextInt(Submitter.MAX_CALL_ID));
+        commands.add(new Command.Begin(Encoded.of(group), Encoded.of(submitter)));
+        if (random.nextDouble() < ABORT_RATIO) {
+          commands.add(new Command.DecideAbort(sequence, AbortReason.of(AbortCode.NO_LIQUIDITY)));
+        } else {
+          commands.add(new Command.DecideCommit(sequence, Encoded.of(Outcome.ofCommit(drawFills(group, random)))));
+          commands.add(new Command.RecordOutcome(sequence, null));
+          commands.add(new Command.Settle(sequence));
+        }
       }
-      CommandBatch batch = new CommandBatch(TERM, System.currentTimeMillis(), commands);
-      state.applyEntry(new Encoder().write(batch).toByteArray());
-      long dueMs = startMs + 1_000 * sequence * shardCount / GROUPS_PER_SECOND;
-      while (archive.isBacklogged() || System.currentTimeMillis() < dueMs) {
+      long timeMs = endMs - (shardGroupCount - sequence) * shardCount / GROUPS_PER_MS;
+      state.applyEntry(new Encoder().write(new CommandBatch(TERM, timeMs, commands)).toByteArray());
+      while (archive.isBacklogged()) {
         Thread.sleep(5);
       }
     }
+    // The first flush records the sizes, and the second stores the index of the idle partitions.
+    archive.flush();
+    archive.flush();
     return state.encodeSnapshot();
   }
 
-  private static GroupId drawId(SplittableRandom random, int shard, int shardCount) {
+  private Group drawGroup(GroupSampler sampler, SplittableRandom random, int shard, long sequence) {
+    Group group = sampler.drawGroup();
+    LocalDate tradeDate = tradeDates.isEmpty() ? null : tradeDates.get((int) (sequence * tradeDates.size() / shardGroupCount));
     GroupId id;
     do {
-      id = new GroupId(random.nextInt(100), new UUID(random.nextLong(), random.nextLong()).toString());
+      id = GroupId.ofUuid(group.id().account(), new UUID(random.nextLong(), random.nextLong())).withTradeDate(tradeDate);
     } while (id.computeShard(shardCount) != shard);
-    return id;
+    return group.withId(id);
   }
 
-  private static void writeLog(Path path, FileLabel label, int shard, byte[] snapshot) throws IOException {
-    try (FileLog log = FileLog.open(path, label, () -> {}, new DiskFaults())) {
-      ShardLog shardLog = new ShardLog(log, shard);
-      shardLog.writeTerm(TERM, -1);
-      shardLog.writeSnapshot(new SnapshotImage(new LogPosition(TERM, 100), Membership.createInitial(List.of(0, 1, 2)), snapshot));
-      log.flush();
+  private static List<Fill> drawFills(Group group, SplittableRandom random) {
+    List<Fill> fills = new ArrayList<>();
+    for (int index = 0; index < group.legs().size(); index++) {
+      Leg leg = group.legs().get(index);
+      int direction = leg.side() == Side.BUY ? 1 : -1;
+      long priceTicks = MID_TICKS + direction * random.nextLong(1, 4);
+      fills.add(new Fill(index, Math.min(leg.quantity(), LEVEL_QUANTITY), priceTicks));
+      if (leg.quantity() > LEVEL_QUANTITY) {
+        fills.add(new Fill(index, leg.quantity() - LEVEL_QUANTITY, priceTicks + direction));
+      }
     }
+    return fills;
   }
 }
