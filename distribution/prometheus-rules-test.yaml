@@ -59,7 +59,8 @@ tests:
     input_series:
       - {series: 'leglock_thread_stalled{job="leglock"}', values: 0x20 1x60}
       - {series: 'leglock_wire_version{job="leglock",instance="node"}', values: 6x80}
-      - {series: 'leglock_wire_version{job="leglock",instance="venue"}', values: 6x20 7x60}
+      - {series: 'leglock_wire_version{job="leglock",instance="venue"}', values: 7x80}
+      - {series: 'leglock_min_wire_version{job="leglock",instance="venue"}', values: 6x20 7x60}
       - {series: 'leglock_ca_key_checksum{job="leglock",instance="node",certificate="ca"}', values: 1x80}
       - {series: 'leglock_ca_key_checksum{job="leglock",instance="node",certificate="venue-ca"}', values: 2x80}
       - {series: 'leglock_ca_key_checksum{job="leglock",instance="venue",certificate="venue-ca"}', values: 2x20 3x60}

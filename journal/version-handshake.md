@@ -49,5 +49,18 @@ An envelope's body is its last field, so it needs no length of its own.
 3. A process refuses a config that is newer than itself, so a node of release N never meets the command.
 4. The old command's decoder stays for as long as stored logs of that release must open.
 
-Version 7 is the only one so far, so no test yet runs two releases together. Step 3 of a message change will also need `Network` to expose
-`Connection.version`, which no actor reads yet.
+## Proving it with one released version
+
+| Option | Verdict |
+|---|---|
+| Ship a version 8 in the first release with version 7 | Rejected. No user has version 7, so its code would exist only for the test. |
+| A switch that caps the version of one binary | Rejected. The capped binary still knows the new codes, so it cannot show what an old one does with them. |
+| Build an earlier commit in the test | Rejected. It needs the history, and the unreleased formats still change. |
+| **Patch the current source into a next release** | Chosen. The released side is the one that cannot be fixed later, and it runs unchanged. The mutants' patcher compiles it in seconds. |
+
+The patch changes the logon reply, by the connection's version, and SETTLE, by the logged `clusterVersion`. Every group needs both.
+
+One fault of the released side turned up: any difference of `wire_version` was an ERROR, so `cluster status --wait` could not pass between
+two steps of a rolling upgrade. The alert now needs ranges without a common version.
+
+A relay or a tunnel decodes the message that it carries, so a new type must not take one until every venue or node on the path has it.

@@ -93,9 +93,9 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Every node and gateway supports a later cluster version. Run `leglock cluster finalize-upgrade`."}
       - alert: LeglockWireVersionsDiffer
-        expr: max by (job) (leglock_wire_version) != min by (job) (leglock_wire_version)
+        expr: max by (job) (leglock_min_wire_version) > min by (job) (leglock_wire_version)
         labels: {severity: critical}
-        annotations: {summary: "Processes have different wire versions. `leglock cluster status` names them."}
+        annotations: {summary: "Processes have no common wire version. `leglock cluster status` names them."}
       - alert: LeglockAuthoritiesDiffer
         expr: max by (job, certificate) (leglock_ca_key_checksum) != min by (job, certificate) (leglock_ca_key_checksum)
         labels: {severity: critical}

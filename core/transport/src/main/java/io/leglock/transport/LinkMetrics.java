@@ -40,6 +40,7 @@ final class LinkMetrics {
     droppedMessageCount = metrics.getCounter("link_dropped_messages");
     connectionCount = metrics.getGauge("link_connections");
     metrics.getGauge("wire_version").set(VersionRange.SUPPORTED.max());
+    metrics.getGauge("min_wire_version").set(VersionRange.SUPPORTED.min());
     List.of(LinkError.values()).forEach(this::getErrorCounter);
   }
 

@@ -32,13 +32,24 @@ final class CliCluster implements AutoCloseable {
   static final String SIZE_OPTIONS = "--venues 2 --lock-ttl-ms 10000";
 
   final ClusterDirectory directory;
+  private final String classPath;
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   record Response(int statusCode, String contentType, boolean isReplayed, JsonNode body) {}
 
   CliCluster(Path root) {
-    directory = new ClusterDirectory(root);
+    this(root, System.getProperty("java.class.path"));
+  }
+
+  private CliCluster(Path root, String classPath) {
+    this.directory = new ClusterDirectory(root);
+    this.classPath = classPath;
+  }
+
+  /** Returns this cluster as the release in {@code otherClassPath} operates it. */
+  CliCluster withClassPath(String otherClassPath) {
+    return new CliCluster(directory.root(), otherClassPath);
   }
 
   /** Runs the space-separated {@code command} with this cluster's {@code --dir}. */
@@ -48,7 +59,8 @@ final class CliCluster implements AutoCloseable {
     Collections.addAll(arguments, "--dir", directory.root().toString());
     boolean mayAllocatePorts =
         !directory.hasConfig() || command.matches("(node|gateway) (add|replace).*");
-    CliProcess.Result result = CliProcess.runCommand(arguments);
+    CliProcess.Result result =
+        CliProcess.runProcess(CliProcess.createBuilder(classPath, arguments));
     if (mayAllocatePorts && result.exitCode() == 0 && directory.hasConfig()) {
       // The command's own reservation ended with it, and parallel tests create clusters too.
       PortAllocator.reservePorts(directory.readConfig());

@@ -27,15 +27,15 @@ final class CliProcess {
   private CliProcess() {}
 
   static ProcessBuilder createBuilder(List<String> arguments) {
+    return createBuilder(System.getProperty("java.class.path"), arguments);
+  }
+
+  static ProcessBuilder createBuilder(String classPath, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     Collections.addAll(command, SERVER_OPTIONS.split(" "));
     Collections.addAll(
-        command,
-        "-XX:+UseSerialGC",
-        "-cp",
-        System.getProperty("java.class.path"),
-        LeglockCommand.class.getName());
+        command, "-XX:+UseSerialGC", "-cp", classPath, LeglockCommand.class.getName());
     command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command);
     builder.environment().remove("LEGLOCK_DIR");

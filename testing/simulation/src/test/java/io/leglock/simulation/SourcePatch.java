@@ -1,8 +1,12 @@
 package io.leglock.simulation;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -14,6 +18,30 @@ import java.util.stream.Stream;
  * @param className relative to {@code io.leglock}, so that it starts with its module's name
  */
 public record SourcePatch(String className, String original, String replacement) {
+  /**
+   * Returns the patches of each paragraph by its name, from a file in the format of mutants.txt.
+   */
+  public static Map<String, List<SourcePatch>> readChanges(String fileName) throws IOException {
+    String text = Files.readString(Path.of("../simulation/src/test/resources", fileName));
+    Map<String, List<SourcePatch>> patchesByName = new LinkedHashMap<>();
+    for (String paragraph : Arrays.stream(text.split("\n\n")).skip(1).toList()) {
+      List<String> parts = List.of(paragraph.strip().split("\n@", -1));
+      List<SourcePatch> patches = parts.stream().skip(1).map(SourcePatch::parsePatch).toList();
+      if (patchesByName.put(parts.get(0), patches) != null) {
+        throw new IllegalStateException(fileName + " repeats the name " + parts.get(0));
+      }
+    }
+    return patchesByName;
+  }
+
+  private static SourcePatch parsePatch(String text) {
+    List<String> lines = text.lines().toList();
+    return new SourcePatch(
+        lines.get(0).strip(),
+        lines.get(1).substring(1),
+        lines.stream().skip(2).map(line -> line.substring(1)).collect(Collectors.joining("\n")));
+  }
+
   Path getSourceFile() {
     String module = className.substring(0, className.indexOf('.')).replace("sdk", "venue-sdk");
     String file = "src/main/java/io/leglock/" + className.replace('.', '/') + ".java";

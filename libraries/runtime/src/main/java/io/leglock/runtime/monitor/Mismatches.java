@@ -12,16 +12,37 @@ import java.util.stream.Collectors;
 
 /** Finds the values that all processes must share in order to connect, but that differ. */
 final class Mismatches {
+  private record WireVersions(long min, long max) {
+    /** These releases serve the other link metrics, but not their version. */
+    private static final WireVersions UNREPORTED = new WireVersions(1, 5);
+
+    static Optional<WireVersions> find(NodeStatus status) {
+      return status
+          .streamValues("wire_version")
+          .mapToObj(
+              max ->
+                  new WireVersions(
+                      status.streamValues("min_wire_version").findAny().orElse(max), max))
+          .findAny()
+          .or(
+              () ->
+                  status.streamValues("link_connections").mapToObj(count -> UNREPORTED).findAny());
+    }
+
+    @Override
+    public String toString() {
+      if (equals(UNREPORTED)) {
+        return "version " + max + " or lower";
+      }
+      return min == max ? "version " + max : "versions " + min + " to " + max;
+    }
+  }
+
   private Mismatches() {}
 
   static List<Alert> listAlerts(Map<String, NodeStatus> statusesByName, Markets markets) {
     List<Alert> alerts = new ArrayList<>();
-    compareValues(
-            "Processes with different wire versions cannot connect, so run one release on all",
-            statusesByName,
-            markets,
-            Mismatches::findWireVersion)
-        .ifPresent(alerts::add);
+    findWireAlert(statusesByName, markets).ifPresent(alerts::add);
     findEditAlert(statusesByName, markets).ifPresent(alerts::add);
     for (String authority : List.of("ca", "venue-ca")) {
       compareValues(
@@ -33,6 +54,23 @@ final class Mismatches {
           .ifPresent(alerts::add);
     }
     return alerts;
+  }
+
+  /** Two consecutive releases share a version, so a rolling upgrade raises no alert. */
+  private static Optional<Alert> findWireAlert(
+      Map<String, NodeStatus> statusesByName, Markets markets) {
+    List<WireVersions> ranges =
+        statusesByName.values().stream()
+            .flatMap(status -> WireVersions.find(status).stream())
+            .toList();
+    long highestMin = ranges.stream().mapToLong(WireVersions::min).max().orElse(0);
+    return ranges.stream().allMatch(range -> range.max() >= highestMin)
+        ? Optional.empty()
+        : compareValues(
+            "Processes without a common wire version cannot connect, so upgrade the oldest",
+            statusesByName,
+            markets,
+            status -> WireVersions.find(status).map(WireVersions::toString));
   }
 
   /** It is only a warning, because a rolling restart with an edited file passes through it. */
@@ -82,20 +120,6 @@ final class Mismatches {
             .map(entry -> entry.getKey() + " at " + Alert.formatNames(entry.getValue()))
             .collect(Collectors.joining("; "));
     return Optional.of(new Alert(Alert.Level.ERROR, text + ": " + details));
-  }
-
-  /** Releases up to wire version 5 serve the other link metrics, but not their version. */
-  private static Optional<String> findWireVersion(NodeStatus status) {
-    return status
-        .streamValues("wire_version")
-        .mapToObj(version -> "version " + version)
-        .findAny()
-        .or(
-            () ->
-                status
-                    .streamValues("link_connections")
-                    .mapToObj(count -> "version 5 or lower")
-                    .findAny());
   }
 
   private static Optional<String> findAuthorityKey(NodeStatus status, String authority) {

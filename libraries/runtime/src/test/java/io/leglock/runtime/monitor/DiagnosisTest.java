@@ -317,10 +317,26 @@ class DiagnosisTest {
         .singleElement()
         .extracting(Alert::text)
         .asString()
-        .contains("wire versions", "version 5 or lower at NASDAQ (V00)", "version 6 at C0");
+        .contains("common wire version", "version 5 or lower at NASDAQ (V00)", "version 6 at C0");
 
     venueMetrics.getGauge("wire_version").set(6);
     assertThat(analyzeWithVenue(List.of()).alerts()).isEmpty();
+  }
+
+  @Test
+  void acceptsWireVersionsThatOverlap() {
+    metrics.getGauge("min_wire_version").set(8);
+    metrics.getGauge("wire_version").set(9);
+    venueMetrics.getGauge("min_wire_version").set(7);
+    venueMetrics.getGauge("wire_version").set(8);
+    assertThat(analyzeWithVenue(List.of()).alerts()).isEmpty();
+
+    venueMetrics.getGauge("wire_version").set(7);
+    assertThat(analyzeWithVenue(List.of()).alerts())
+        .singleElement()
+        .extracting(Alert::text)
+        .asString()
+        .contains("version 7 at NASDAQ (V00)", "versions 8 to 9 at C0");
   }
 
   @Test
