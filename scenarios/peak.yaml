@@ -8,6 +8,7 @@ cluster:
   venueCount: 40
   nodeCount: 3
   replicaCount: 3
+  spareCount: 0
   gatewayCount: 0
   shardCount: 6
   lockTtlMs: 50

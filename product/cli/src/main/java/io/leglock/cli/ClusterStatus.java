@@ -2,7 +2,6 @@ package io.leglock.cli;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.operations.ClusterHealth;
-import io.leglock.operations.ConfigClient;
 import io.leglock.operations.LocalCluster;
 import io.leglock.operations.Polling;
 import io.leglock.operations.ProcessReport;
@@ -123,16 +122,7 @@ record ClusterStatus(
   }
 
   private static ClusterHealth fetchHealth(LocalCluster cluster) {
-    ClusterConfig file = cluster.getConfig();
-    ClusterHealth health = cluster.getAdminClient().fetchHealth(file.listProcesses());
-    if (file.listSpares().isEmpty()
-        || health.reports().values().stream()
-            .allMatch(report -> report.configRevision() <= file.revision())) {
-      return health;
-    }
-    // A spare changes the placement without a command, which would have updated this directory.
-    return health.withConfig(
-        new ConfigClient(cluster.getDirectory(), Duration.ZERO, warning -> {}).fetchOrReadConfig());
+    return cluster.getAdminClient().fetchCurrentHealth(cluster.getConfig().listProcesses());
   }
 
   private static ClusterStatus describeHealth(

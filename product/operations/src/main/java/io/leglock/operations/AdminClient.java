@@ -25,6 +25,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,6 +103,21 @@ public final class AdminClient {
       throw new ClusterException(source + " is rejected: " + tokenError.get());
     }
     return health;
+  }
+
+  /**
+   * Like {@link #fetchHealth}, against the cluster's current placement. A spare changes that
+   * without a command, which would have updated this directory.
+   */
+  public ClusterHealth fetchCurrentHealth(List<ProcessConfig> processes) {
+    ClusterHealth health = fetchHealth(processes);
+    if (config.listSpares().isEmpty()
+        || health.reports().values().stream()
+            .allMatch(report -> report.configRevision() <= config.revision())) {
+      return health;
+    }
+    return health.withConfig(
+        new ConfigClient(directory, Duration.ZERO, warning -> {}).fetchOrReadConfig());
   }
 
   /**

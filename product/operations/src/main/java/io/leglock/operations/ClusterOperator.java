@@ -119,7 +119,7 @@ public final class ClusterOperator {
                 .anyMatch(ProcessConfig::isCoordinator);
     for (String name : names) {
       if (awaitsShards) {
-        awaitShards(ShardHealth.State.HEALTHY);
+        awaitHealthyShards();
       }
       progress.accept("Restarting " + name + ".");
       cluster.stop(name);
@@ -131,8 +131,13 @@ public final class ClusterOperator {
       }
     }
     if (awaitsShards) {
-      awaitShards(ShardHealth.State.HEALTHY);
+      awaitHealthyShards();
     }
+  }
+
+  /** Waits until every shard has all its replicas, so that any one process can restart. */
+  public void awaitHealthyShards() {
+    awaitShards(ShardHealth.State.HEALTHY);
   }
 
   private void movePlacement(
@@ -205,7 +210,7 @@ public final class ClusterOperator {
             .filter(committed -> committed.revision() > file.revision())
             .orElse(file);
     AdminClient admin = new AdminClient(directory, config);
-    waitWithProgress(() -> admin.fetchHealth(config.coordinators()).findShardBelow(minimum));
+    waitWithProgress(() -> admin.fetchCurrentHealth(config.coordinators()).findShardBelow(minimum));
   }
 
   private void waitWithProgress(Supplier<@Nullable String> findWaitReason) {

@@ -23,6 +23,7 @@ public final class ClusterSpec {
   int venueCount = 4;
   int nodeCount = DEFAULT_NODE_COUNT;
   int spareCount;
+  @Nullable Integer spareTimeoutSeconds;
   int gatewayCount;
 
   /**
@@ -60,6 +61,12 @@ public final class ClusterSpec {
   public ClusterSpec setSpareCount(int count) {
     requireRange("spare count", count, 0, ClusterConfig.MAX_PROCESS_COUNT);
     spareCount = count;
+    return this;
+  }
+
+  /** With null, the cluster has the default timeout. */
+  public ClusterSpec setSpareTimeoutSeconds(@Nullable Integer seconds) {
+    spareTimeoutSeconds = seconds;
     return this;
   }
 

@@ -164,6 +164,11 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** Sets the release from which process {@code name} starts the next time. */
+  public void setInstallation(String name, Installation installation) {
+    getProcess(name).setInstallation(installation);
+  }
+
   /** Starts a process unless it runs. It does not wait for readiness. */
   public void start(String name) {
     getProcess(name).start(ownsProcesses ? watchdog : null);

@@ -85,7 +85,7 @@ public final class Provisioner {
             ClusterConfig.FIRST_REVISION,
             spec.laneCount,
             spec.lockTtlMs,
-            /* spareTimeoutSeconds= */ null,
+            spec.spareTimeoutSeconds,
             spec.symbolCount,
             spec.accountCount,
             spec.faultControl,

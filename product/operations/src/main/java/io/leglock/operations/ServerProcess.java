@@ -15,10 +15,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +27,7 @@ public final class ServerProcess {
 
   private final ClusterDirectory directory;
   private final ProcessConfig config;
+  private Installation installation = Installation.CURRENT;
   private @Nullable Process child;
   private @Nullable ProcessHandle signalledHandle;
   private boolean exitExpected;
@@ -38,6 +37,10 @@ public final class ServerProcess {
   ServerProcess(ClusterDirectory directory, ProcessConfig config) {
     this.directory = directory;
     this.config = config;
+  }
+
+  synchronized void setInstallation(Installation newInstallation) {
+    installation = newInstallation;
   }
 
   /**
@@ -65,7 +68,7 @@ public final class ServerProcess {
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
     // A venue is another party, and a node has its own token.
     builder.environment().remove("LEGLOCK_TOKEN");
-    builder.environment().put("CLASSPATH", getAbsoluteClassPath());
+    builder.environment().put("CLASSPATH", installation.formatClassPath(config.isVenue()));
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
     try {
       Path pidFile = directory.getPidFile(config.name());
@@ -98,10 +101,9 @@ public final class ServerProcess {
                   + " Set the variable to the venue's command, or select other processes with --only")
               .formatted(config.name(), variable));
     }
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(
-        JvmOptions.listLocalClusterOptions(config, Runtime.getRuntime().availableProcessors()));
+    List<String> command =
+        installation.createJavaCommand(
+            JvmOptions.listLocalClusterOptions(config, Runtime.getRuntime().availableProcessors()));
     if (isOwned) {
       // Covers a parent that dies before the watchdog has this PID.
       command.add("-D" + ServerRunner.OWNER_PID_PROPERTY + "=" + ProcessHandle.current().pid());
@@ -211,14 +213,5 @@ public final class ServerProcess {
     } catch (IOException e) {
       return handle.info().arguments().map(List::of).orElse(List.of());
     }
-  }
-
-  /** Only a venue gets the JAR files in lib/testing. */
-  private String getAbsoluteClassPath() {
-    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-        .map(entry -> Path.of(entry).toAbsolutePath())
-        .filter(entry -> config.isVenue() || !entry.resolveSibling("").endsWith("lib/testing"))
-        .map(Path::toString)
-        .collect(Collectors.joining(File.pathSeparator));
   }
 }

@@ -33,11 +33,18 @@ public final class UpgradeFinalizer {
     progress.accept("The cluster version is " + version + ".");
   }
 
-  /** Throws unless each node and gateway that is not drained has reported {@code version}. */
+  /**
+   * Throws unless each node and gateway that is not drained has reported {@code version}. A spare
+   * that is down may be a lost node. It has no replica, and an earlier release exits when it
+   * fetches the finalized config.
+   */
   static void requireSupport(
       ClusterConfig config, Map<String, ProcessReport> reports, int version) {
     for (ProcessConfig process : config.listServingProcesses()) {
       ProcessReport report = Objects.requireNonNull(reports.get(process.name()));
+      if (!report.reachable() && process.spare()) {
+        continue;
+      }
       if (!report.reachable()) {
         throw new ClusterException(
             "%s does not answer, so it may run an earlier release: start or drain it (%s)"

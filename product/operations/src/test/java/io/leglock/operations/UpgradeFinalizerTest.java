@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.monitor.NodeStatus;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,21 @@ class UpgradeFinalizerTest {
         .hasMessageStartingWith("G0 does not answer");
     assertThatCode(() -> UpgradeFinalizer.requireSupport(drained, reports, 8))
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void ignoresASpareOnlyWhileItIsDown() {
+    List<ProcessConfig> nodes = new ArrayList<>(config.coordinators());
+    nodes.add(
+        new ProcessConfig("C3", "spare", 1, 20, 0, null, false, null, Map.of()).withSpare(true));
+    ClusterConfig withSpare = config.withPlacement(nodes, config.shards());
+
+    reports.put("C3", new ProcessReport("cannot connect", null));
+    assertThatCode(() -> UpgradeFinalizer.requireSupport(withSpare, reports, 8))
+        .doesNotThrowAnyException();
+    reports.put("C3", createReport(7));
+    assertThatThrownBy(() -> UpgradeFinalizer.requireSupport(withSpare, reports, 8))
+        .hasMessageStartingWith("C3 supports the cluster version 7");
   }
 
   private static ProcessReport createReport(int maxVersion) {

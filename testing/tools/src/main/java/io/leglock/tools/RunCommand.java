@@ -3,6 +3,7 @@ package io.leglock.tools;
 import io.leglock.harness.load.LoadPlan;
 import io.leglock.harness.run.RunHosts;
 import io.leglock.harness.run.ScenarioRunner;
+import io.leglock.operations.Installation;
 import io.leglock.runtime.config.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Option;
     name = "run",
     description = "Starts a cluster, applies a scenario's load and faults, and audits the result.",
     footer =
-        "Exits with 1 on a violation, and with 2 if the run or its audit could not be completed.")
+        "Exits with 1 on a violation, 2 if the run or its audit is incomplete, and 3 on a missed objective.")
 final class RunCommand implements Callable<Integer> {
   @Mixin private ScenarioOptions scenario = new ScenarioOptions();
 
@@ -40,6 +41,12 @@ final class RunCommand implements Callable<Integer> {
       paramLabel = "DIRECTORY",
       description = "Receives ledgers, replica data and histories (default: the output directory).")
   private @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--upgrade-to",
+      paramLabel = "DIRECTORY",
+      description = "The unpacked distribution for the action upgrade (default: this one).")
+  private @Nullable Path nextHome;
 
   @CommandLine.ArgGroup(
       exclusive = false,
@@ -100,6 +107,9 @@ final class RunCommand implements Callable<Integer> {
             .setDataDirectory(Objects.requireNonNullElse(dataDirectory, outputDirectory))
             .setTrace(plan.trace())
             .setKeepData(keepData);
+    if (nextHome != null) {
+      runner.setNextInstallation(Installation.ofDirectory(nextHome));
+    }
     if (hosts != null) {
       runner.setHosts(hosts.readHosts());
     }

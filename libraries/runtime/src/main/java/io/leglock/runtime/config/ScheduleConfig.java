@@ -11,6 +11,7 @@ import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -46,7 +47,8 @@ public record ScheduleConfig(
   private static final int MAX_PERIOD_COUNT = 24;
   private static final int MAX_HOLIDAY_COUNT = 1_000;
   private static final Instant MAX_TIME = Instant.parse("2100-01-01T00:00:00Z");
-  private static final String TIME_REGEX = "([01]?[0-9]|2[0-3]):([0-5][0-9])";
+  private static final String TIME_REGEX = "([01]?[0-9]|2[0-3]):([0-5][0-9](?::[0-5][0-9])?)";
+  private static final DateTimeFormatter TIME_FORMAT = DateTimeFormatter.ofPattern("H:mm[:ss]");
   private static final String RANGE_SEPARATOR_REGEX = " *[-\u2013] *";
   private static final Pattern PERIOD_PATTERN =
       Pattern.compile(TIME_REGEX + RANGE_SEPARATOR_REGEX + "(?:" + TIME_REGEX + "|24:00)");
@@ -168,9 +170,8 @@ public record ScheduleConfig(
         group ->
             matcher.group(group) == null
                 ? LocalTime.MIDNIGHT
-                : LocalTime.of(
-                    Integer.parseInt(matcher.group(group)),
-                    Integer.parseInt(matcher.group(group + 1)));
+                : LocalTime.parse(
+                    matcher.group(group) + ":" + matcher.group(group + 1), TIME_FORMAT);
     VenueSchedule.Period period = new VenueSchedule.Period(toTime.apply(1), toTime.apply(3));
     // 9:30-4:00 is more likely a 12-hour time than a period of 18.5 hours.
     if (!period.end().isAfter(period.start())

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** When each process had a fault of any kind, or was within the recovery time after one. */
+/**
+ * When each process had a fault other than a closure, or was within the recovery time after one.
+ */
 public final class FaultPeriods {
   private record Period(long startMicros, long endMicros) {}
 
@@ -20,6 +22,9 @@ public final class FaultPeriods {
     shardReplicas = settings.shardReplicas();
     long toleranceMicros = settings.clockToleranceMs() * 1000L;
     for (Fault fault : settings.faults()) {
+      if (fault.kind() == Fault.Kind.CLOSURE) {
+        continue;
+      }
       Period period =
           new Period(
               fault.startMicros() - toleranceMicros,

@@ -1,8 +1,10 @@
 package io.leglock.checker.fault;
 
 import io.leglock.checker.model.AuditSettings;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** The periods in which the recorded faults certainly left a shard without a quorum. */
@@ -37,6 +39,11 @@ public final class QuorumLosses {
         shard < 0 || periodsByShard.isEmpty() ? periodsOfAllShards : periodsByShard.get(shard);
     Map.Entry<Long, Long> period = periods.floorEntry(startMicros);
     return period != null && Math.max(startMicros, endMicros) < period.getValue();
+  }
+
+  /** Returns the end of each period in which no shard had a quorum, by its start. */
+  public SortedMap<Long, Long> getPeriodsOfAllShards() {
+    return Collections.unmodifiableSortedMap(periodsOfAllShards);
   }
 
   @SuppressWarnings("NonApiType")

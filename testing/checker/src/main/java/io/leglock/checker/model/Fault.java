@@ -40,6 +40,8 @@ public record Fault(
     SLOW_DISK,
     CLOCK_STEP,
     VENUE_CHANGE,
+    /** The venue's schedule had it closed. */
+    CLOSURE,
     OTHER;
 
     public boolean restartsProcess() {

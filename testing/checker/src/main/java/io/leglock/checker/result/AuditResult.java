@@ -34,7 +34,8 @@ public record AuditResult(
     Histogram overrunMicros,
     Histogram excusedMicros,
     LedgerCoverage coverage,
-    FailoverTimes failoverTimes) {
+    FailoverTimes failoverTimes,
+    CommitActivity commitActivity) {
 
   /**
    * The figures of all groups, or of one split.
@@ -137,6 +138,7 @@ public record AuditResult(
     excusedMicros.add(fork.excusedMicros);
     coverage.merge(fork.coverage);
     failoverTimes.merge(fork.failoverTimes);
+    commitActivity.merge(fork.commitActivity);
   }
 
   /** Adds the result of another audit with equal settings. */
@@ -164,6 +166,7 @@ public record AuditResult(
         new Histogram(3),
         new Histogram(3),
         new LedgerCoverage(new HashMap<>()),
-        FailoverTimes.createEmpty(settings));
+        FailoverTimes.createEmpty(settings),
+        CommitActivity.createEmpty());
   }
 }

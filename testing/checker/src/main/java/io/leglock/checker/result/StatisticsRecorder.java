@@ -1,20 +1,27 @@
 package io.leglock.checker.result;
 
+import io.leglock.checker.fault.QuorumLosses;
 import io.leglock.checker.model.AuditSettings;
+import io.leglock.checker.model.Fault;
 import io.leglock.checker.model.GroupRecords;
+import io.leglock.checker.model.Names;
 import io.leglock.checker.model.OrderLeg;
 import io.leglock.checker.model.Request;
 import io.leglock.checker.model.VenueEvent;
 import io.leglock.checker.model.VenueLock;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Turns the records of one group into the figures of a report. It is thread-safe. */
 public final class StatisticsRecorder {
   private final AuditSettings settings;
   private final FaultTimes allFaultTimes;
   private final List<FaultTimes> faultTimesBySplit;
+  private final FaultTimes quorumLossTimes;
+  private final Map<Integer, FaultTimes> downtimesByVenue = new HashMap<>();
 
   public StatisticsRecorder(AuditSettings settings) {
     this.settings = settings;
@@ -26,6 +33,19 @@ public final class StatisticsRecorder {
                     new FaultTimes(
                         settings.faults().stream().filter(split::isConcernedBy).toList()))
             .toList();
+    quorumLossTimes = new FaultTimes(new QuorumLosses(settings).getPeriodsOfAllShards());
+    Map<Integer, List<Fault>> faultsByVenue = new HashMap<>();
+    for (Fault fault : settings.faults()) {
+      if (fault.kind().restartsProcess() || fault.kind() == Fault.Kind.CLOSURE) {
+        fault.targets().stream()
+            .map(name -> Names.findIndex(name, Names::formatVenue))
+            .filter(venue -> venue >= 0)
+            .forEach(
+                venue ->
+                    faultsByVenue.computeIfAbsent(venue, unused -> new ArrayList<>()).add(fault));
+      }
+    }
+    faultsByVenue.forEach((venue, faults) -> downtimesByVenue.put(venue, new FaultTimes(faults)));
   }
 
   public void recordGroup(
@@ -58,6 +78,26 @@ public final class StatisticsRecorder {
       recordBreakdowns(shard, first, answer, result);
       recordStreamDelays(group, answer, result);
     }
+    recordActivity(shard, first, answer, result.commitActivity());
+  }
+
+  private void recordActivity(int shard, Request first, Request answer, CommitActivity activity) {
+    boolean isCommitted = answer.result() == Request.Result.COMMITTED;
+    if (isCommitted) {
+      activity.recordCommit(shard, answer.answeredMicros());
+    }
+    long startMicros = first.scheduledMicros();
+    if (!isMeasured(first)
+        || quorumLossTimes.overlapsInterval(startMicros, answer.answeredMicros())) {
+      return;
+    }
+    for (OrderLeg leg : first.legs()) {
+      FaultTimes downtimes = downtimesByVenue.get(leg.venue());
+      if (downtimes != null && downtimes.overlapsInterval(startMicros, answer.answeredMicros())) {
+        return;
+      }
+    }
+    activity.recordOffer(startMicros, isCommitted);
   }
 
   private static void recordBreakdowns(

@@ -10,6 +10,8 @@ import io.leglock.harness.scenario.FaultSpec.Action;
 import io.leglock.harness.scenario.FaultSpec.Direction;
 import io.leglock.harness.scenario.FaultSpec.Disk;
 import io.leglock.harness.scenario.TargetRole;
+import io.leglock.operations.ClusterOperator;
+import io.leglock.operations.Installation;
 import io.leglock.operations.LocalCluster;
 import io.leglock.runtime.fault.FaultRequest;
 import java.io.IOException;
@@ -35,7 +37,12 @@ final class FaultInjector {
   /** SIGSTOP is asynchronous: the time for the threads to leave their file system calls. */
   private static final long STOP_DELAY_NS = 20_000_000L;
 
+  /** A finalization waits for the faults of these processes. */
+  private static final List<String> SERVING_ROLES =
+      List.of(TargetRole.ALL_COORDINATORS.name(), TargetRole.ALL_GATEWAYS.name());
+
   private final LocalCluster cluster;
+  private final Installation nextInstallation;
   private final List<String> localNames;
   private final HostGroup hosts;
   private final LoadGenerator generator;
@@ -50,6 +57,7 @@ final class FaultInjector {
     this.marketChanger = marketChanger;
     this.selector = selector;
     cluster = context.cluster();
+    nextInstallation = context.nextInstallation();
     localNames = context.localNames();
     hosts = context.hosts();
     generator = context.generator();
@@ -68,7 +76,14 @@ final class FaultInjector {
       throws IOException, InterruptedException {
     List<TargetSelector.HostState> states =
         hosts.shareValues(key + "/state", readHostState(spec), TargetSelector.HostState.class);
-    List<String> allTargets = selector.resolveTargets(spec.target(), states, random);
+    List<String> allTargets =
+        selector.resolveTargets(
+            spec.action() == Action.FINALIZE_UPGRADE ? SERVING_ROLES : spec.target(),
+            states,
+            random);
+    if (spec.action() == Action.DESTROY) {
+      selector.markDestroyed(allTargets);
+    }
     List<String> peers =
         spec.action().hasPeers()
             ? selector.resolvePeers(spec.peers(), allTargets, states, random)
@@ -89,18 +104,92 @@ final class FaultInjector {
         targets.forEach(beforeKill);
       }
       onStart.run();
+      if (spec.action().changesRelease()) {
+        changeRelease(key, spec, allTargets, localRandom);
+        return;
+      }
+      if (spec.action() == Action.FINALIZE_UPGRADE) {
+        // The previous release rejects the config that this host's processes share from now on.
+        localNames.forEach(name -> cluster.setInstallation(name, nextInstallation));
+        hosts.awaitHosts(key + "/upgraded");
+      }
       boolean hasLocalPart =
           switch (spec.action()) {
             case RETRY_STORM -> generator.isStarted();
-            case CHANGE_MARKETS -> localNames.contains("C0");
+            case CHANGE_MARKETS, FINALIZE_UPGRADE -> isOperatorHost();
             default -> !targets.isEmpty();
           };
-      if (hasLocalPart) {
+      if (hasLocalPart && spec.action() == Action.DESTROY) {
+        destroyNodes(spec, targets, allTargets.size() == 1);
+      } else if (hasLocalPart) {
         runResolved(
             new ResolvedFault(spec.action(), spec, targets, peers, durationNs), localRandom);
       }
     } finally {
       selector.releaseTargets(targets);
+    }
+  }
+
+  /** Gives the targets of {@code spec} a schedule that closes them at its {@code atSeconds}. */
+  void scheduleClosure(FaultSpec spec, long durationNs, SplittableRandom random) {
+    List<String> targets = selector.resolveTargets(spec.target(), List.of(), random);
+    if (isOperatorHost()) {
+      ResolvedFault fault = new ResolvedFault(Action.CLOSE, spec, targets, List.of(), durationNs);
+      long startMicros = clock.originMicros() + RunClock.toNanos(spec.atSeconds()) / 1_000;
+      records.add(VenueClosure.scheduleClosure(cluster.getDirectory(), fault, startMicros));
+      printProgress("scheduled at " + spec.atSeconds() + " s: " + fault.formatDescription());
+    }
+  }
+
+  Set<String> getDestroyedNames() {
+    return selector.getDestroyedNames();
+  }
+
+  private boolean isOperatorHost() {
+    return localNames.contains("C0");
+  }
+
+  /** Restarts {@code names} one at a time across all hosts, as {@code cluster restart} does. */
+  private void changeRelease(
+      String key, FaultSpec spec, List<String> names, SplittableRandom random)
+      throws IOException, InterruptedException {
+    ClusterOperator operator =
+        new ClusterOperator(
+            cluster.getDirectory(), LocalCluster.READY_TIMEOUT, this::printProgress);
+    for (String name : names) {
+      hosts.awaitHosts(key + "/" + name);
+      if (localNames.contains(name)) {
+        operator.awaitHealthyShards();
+        beforeKill.accept(name);
+        cluster.setInstallation(
+            name, spec.action() == Action.UPGRADE ? nextInstallation : Installation.CURRENT);
+        runResolved(new ResolvedFault(spec.action(), spec, List.of(name), List.of(), 0), random);
+      }
+    }
+    hosts.awaitHosts(key + "/restarted");
+  }
+
+  /** A spare replaces only a node that is silent alone. The fault of any other is permanent. */
+  private void destroyNodes(FaultSpec spec, List<String> names, boolean isAlone)
+      throws InterruptedException {
+    names.forEach(beforeKill);
+    ResolvedFault fault = new ResolvedFault(Action.DESTROY, spec, names, List.of(), 0);
+    printProgress(fault.formatDescription());
+    long startMicros = clock.getHostMicros();
+    cluster.killAll(names);
+    long activeMicros = clock.getHostMicros();
+    long healMicros = Fault.NEVER;
+    long endMicros = Fault.NEVER;
+    try {
+      if (isAlone && getDestroyedNames().size() <= cluster.getConfig().listSpares().size()) {
+        SpareMonitor monitor = new SpareMonitor(cluster, clock, names.get(0));
+        fault = new ResolvedFault(Action.DESTROY, spec, names, monitor.awaitReplacement(), 0);
+        healMicros = monitor.getLastUnchangedMicros();
+        endMicros = clock.getHostMicros();
+        printProgress(fault.formatDescription());
+      }
+    } finally {
+      records.add(fault.toRecord(startMicros, activeMicros, healMicros, endMicros));
     }
   }
 
@@ -149,7 +238,7 @@ final class FaultInjector {
     FaultSpec spec = fault.spec();
     switch (fault.action()) {
       case KILL -> cluster.killAll(fault.targets());
-      case STOP -> cluster.stopAll(fault.targets());
+      case STOP, UPGRADE, DOWNGRADE -> cluster.stopAll(fault.targets());
       case PAUSE -> cluster.pauseAll(fault.targets());
       case PARTITION ->
           sendRequest(
@@ -165,6 +254,10 @@ final class FaultInjector {
       case CLOCK_STEP -> sendRequest(fault, FaultRequest.stepClock(spec.stepMs()));
       case RETRY_STORM -> generator.beginRetryStorm(spec.groupCount(), spec.repeatCount());
       case CHANGE_MARKETS -> marketChanger.changeMarkets(random);
+      case FINALIZE_UPGRADE ->
+          nextInstallation.runCommand(
+              "cluster", "finalize-upgrade", "--dir=" + cluster.getDirectory().root());
+      case DESTROY, CLOSE -> throw new IllegalArgumentException("action is " + fault.action());
       case COPY_DISK -> {
         fault.targets().forEach(cluster::pause);
         sleepFor(STOP_DELAY_NS);
@@ -177,14 +270,14 @@ final class FaultInjector {
 
   private void undoFault(ResolvedFault fault) throws IOException {
     switch (fault.action()) {
-      case KILL, STOP -> restartTargets(fault);
+      case KILL, STOP, UPGRADE, DOWNGRADE -> restartTargets(fault);
       case PAUSE, COPY_DISK -> fault.targets().forEach(cluster::resume);
       case PARTITION -> sendRequest(fault, FaultRequest.blockLinks(List.of(), List.of()));
       case SLOW_NETWORK -> sendRequest(fault, FaultRequest.delayLinks(List.of(), 0));
       case SLOW_DISK -> sendRequest(fault, FaultRequest.delayFsync(0));
       case FULL_DISK -> sendRequest(fault, FaultRequest.fillDisk(false));
       case VENUE_SETTINGS -> sendRequest(fault, FaultRequest.changeVenueSettings(Map.of()));
-      case CLOCK_STEP, RETRY_STORM, CHANGE_MARKETS -> {}
+      case CLOCK_STEP, RETRY_STORM, CHANGE_MARKETS, DESTROY, CLOSE, FINALIZE_UPGRADE -> {}
     }
   }
 

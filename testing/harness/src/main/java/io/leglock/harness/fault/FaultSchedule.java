@@ -10,11 +10,13 @@ import io.leglock.harness.scenario.Scenario;
 import io.leglock.operations.ClusterException;
 import io.leglock.operations.LocalCluster;
 import io.leglock.operations.Polling;
+import io.leglock.protocol.group.NameFormat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -23,6 +25,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * Runs the faults of a scenario. Each has its own thread, so a slow one delays no other. Every host
@@ -64,11 +67,31 @@ public final class FaultSchedule {
     endOffsetNs = RunClock.toNanos(scenario.durationSeconds());
   }
 
+  /** Commits the venues' trading hours. Call it before {@link #startFaults}. */
+  public void scheduleClosures() {
+    for (FaultSpec spec : scenario.faults()) {
+      if (spec.action() == FaultSpec.Action.CLOSE) {
+        long startNs = RunClock.toNanos(spec.atSeconds());
+        injector.scheduleClosure(spec, computeDurationNs(spec, 0, startNs), rootRandom.split());
+      }
+    }
+  }
+
+  /** Returns the indexes of the coordinator nodes that never restart. */
+  public Set<Integer> listDestroyedNodes() {
+    return injector.getDestroyedNames().stream()
+        .map(NameFormat.COORDINATOR::parse)
+        .collect(Collectors.toSet());
+  }
+
   public void startFaults() {
     CompletableFuture<Long> noDelayNs = CompletableFuture.completedFuture(0L);
     CompletableFuture<Long> previousDelayNs = noDelayNs;
     double previousAtSeconds = 0;
     for (FaultSpec spec : scenario.faults()) {
+      if (spec.action() == FaultSpec.Action.CLOSE) {
+        continue;
+      }
       String key = "fault " + tasks.size();
       SplittableRandom random = rootRandom.split();
       // A storm starts at once, so it would overtake the failover that it is meant to follow.
@@ -108,7 +131,13 @@ public final class FaultSchedule {
     }
     double totalMs =
         specs.stream().mapToDouble(spec -> spec.durationMs().stream().reduce(0.0, Math::max)).sum();
-    boolean hasRestart = specs.stream().anyMatch(spec -> spec.action().restartsTarget());
+    boolean hasRestart =
+        specs.stream()
+            .anyMatch(
+                spec ->
+                    spec.action().restartsTarget()
+                        || spec.action().changesRelease()
+                        || spec.action() == FaultSpec.Action.DESTROY);
     return (hasRestart ? LocalCluster.READY_TIMEOUT : Duration.ZERO)
         .plusMillis(Math.round(totalMs));
   }
@@ -138,14 +167,11 @@ public final class FaultSchedule {
       long delayNs,
       CompletableFuture<Long> startDelayNs)
       throws IOException, InterruptedException {
-    Double untilSeconds = spec.untilSeconds();
-    long untilNs =
-        untilSeconds == null ? endOffsetNs : Math.min(endOffsetNs, RunClock.toNanos(untilSeconds));
+    long untilNs = computeUntilNs(spec);
     long startNs = RunClock.toNanos(spec.atSeconds());
 
     for (int index = 0; startNs < untilNs; index++) {
       clock.sleepUntil(startNs + delayNs);
-      boolean openEnded = spec.action().hasDuration() && spec.durationMs().isEmpty();
       String occurrenceKey = key + "/" + index;
       Runnable onStart =
           () ->
@@ -155,11 +181,7 @@ public final class FaultSchedule {
                       startDelayNs.complete(
                           clock.getOffsetNs() - RunClock.toNanos(spec.atSeconds())));
       injector.runFault(
-          occurrenceKey,
-          spec,
-          openEnded ? untilNs - startNs : getDurationNs(spec, index),
-          random,
-          onStart);
+          occurrenceKey, spec, computeDurationNs(spec, index, startNs), random, onStart);
       long endNs = agreeOnOffsetNs(occurrenceKey + "/end");
       Double everySeconds = spec.everySeconds();
       if (everySeconds == null) {
@@ -167,6 +189,18 @@ public final class FaultSchedule {
       }
       startNs = Math.max(endNs, startNs + RunClock.toNanos(everySeconds));
     }
+  }
+
+  private long computeUntilNs(FaultSpec spec) {
+    Double untilSeconds = spec.untilSeconds();
+    return untilSeconds == null
+        ? endOffsetNs
+        : Math.min(endOffsetNs, RunClock.toNanos(untilSeconds));
+  }
+
+  private long computeDurationNs(FaultSpec spec, int occurrenceIndex, long startNs) {
+    boolean openEnded = spec.action().hasDuration() && spec.durationMs().isEmpty();
+    return openEnded ? computeUntilNs(spec) - startNs : getDurationNs(spec, occurrenceIndex);
   }
 
   private void runChaos(ChaosSpec chaos, SplittableRandom random) {

@@ -7,11 +7,13 @@ import io.leglock.harness.scenario.FaultSpec.Direction;
 import io.leglock.harness.scenario.FaultSpec.Disk;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /**
  * One occurrence of a fault, with process names in place of roles.
  *
  * @param action that of {@code spec}, or the disk copy that precedes it
+ * @param peers for a destroyed node, the spare that has replaced it
  */
 record ResolvedFault(
     Action action, FaultSpec spec, List<String> targets, List<String> peers, long durationNs) {
@@ -20,10 +22,15 @@ record ResolvedFault(
   Fault toRecord(long startMicros, long activeMicros, long healMicros, long endMicros) {
     // The record of a one-way partition lists the senders first.
     boolean inbound = spec.direction() == Direction.INBOUND;
+    // The audit has the final placement, whose replica on the spare was down until it voted.
+    boolean isReplacement = action == Action.DESTROY;
+    List<String> recordTargets =
+        isReplacement ? Stream.concat(targets.stream(), peers.stream()).toList() : targets;
+    List<String> recordPeers = isReplacement ? List.of() : peers;
     return new Fault(
         getKind(),
-        inbound ? peers : targets,
-        inbound ? targets : peers,
+        inbound ? recordPeers : recordTargets,
+        inbound ? recordTargets : recordPeers,
         spec.direction() != Direction.BOTH,
         startMicros,
         activeMicros,
@@ -35,13 +42,16 @@ record ResolvedFault(
   private Fault.Kind getKind() {
     return switch (action) {
       case KILL, STOP -> spec.disk() == Disk.INTACT ? Fault.Kind.KILL : Fault.Kind.DISK_LOSS;
+      case UPGRADE, DOWNGRADE -> Fault.Kind.KILL;
+      case DESTROY -> Fault.Kind.DISK_LOSS;
+      case CLOSE -> Fault.Kind.CLOSURE;
       case PAUSE, COPY_DISK -> Fault.Kind.PAUSE;
       case PARTITION -> Fault.Kind.PARTITION;
       case SLOW_DISK -> Fault.Kind.SLOW_DISK;
       case FULL_DISK -> Fault.Kind.DISK_FULL;
       case VENUE_SETTINGS -> Fault.Kind.VENUE_CHANGE;
       case CLOCK_STEP -> Fault.Kind.CLOCK_STEP;
-      case SLOW_NETWORK, RETRY_STORM, CHANGE_MARKETS -> Fault.Kind.OTHER;
+      case SLOW_NETWORK, RETRY_STORM, CHANGE_MARKETS, FINALIZE_UPGRADE -> Fault.Kind.OTHER;
     };
   }
 
@@ -59,7 +69,16 @@ record ResolvedFault(
           case CLOCK_STEP -> " by " + spec.stepMs() + " ms";
           case RETRY_STORM ->
               "of " + spec.groupCount() + " groups, " + spec.repeatCount() + " times";
-          case PAUSE, FULL_DISK, COPY_DISK, CHANGE_MARKETS -> "";
+          case DESTROY -> peers.isEmpty() ? "" : ", replaced by " + formatNames(peers);
+          case PAUSE,
+              FULL_DISK,
+              COPY_DISK,
+              CHANGE_MARKETS,
+              CLOSE,
+              UPGRADE,
+              DOWNGRADE,
+              FINALIZE_UPGRADE ->
+              "";
         };
     String duration = action.hasDuration() ? " for " + durationNs / 1_000_000 + " ms" : "";
     return action + " " + formatNames(targets) + duration + parameters;

@@ -8,11 +8,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /** Turns roles into process names, and gives each process to one fault at a time. Thread-safe. */
@@ -32,13 +34,18 @@ final class TargetSelector {
   private final String seededVenue;
 
   private final Set<String> claimedNames = new HashSet<>();
+  private final Set<String> destroyedNames = ConcurrentHashMap.newKeySet();
+
+  /** The names of each waiting claim, in the order of arrival. */
+  private final Map<Object, List<String>> waitingClaims = new LinkedHashMap<>();
 
   TargetSelector(Scenario scenario, SplittableRandom random) {
-    coordinators = listNames(NameFormat.COORDINATOR, scenario.cluster().nodeCount());
+    coordinators = listNames(NameFormat.COORDINATOR, scenario.cluster().countCoordinators());
     venues = listNames(NameFormat.VENUE, scenario.cluster().venueCount());
     gateways = listNames(NameFormat.GATEWAY, scenario.cluster().gatewayCount());
     hotVenue = scenario.workload().hotVenue();
-    seededCoordinator = drawElement(coordinators, random);
+    seededCoordinator =
+        drawElement(coordinators.subList(0, scenario.cluster().nodeCount()), random);
     seededVenue = drawElement(venues, random);
   }
 
@@ -52,15 +59,33 @@ final class TargetSelector {
 
   List<String> resolveTargets(
       List<String> targets, List<HostState> states, SplittableRandom random) {
-    return resolveNames(targets, List.of(), states, random);
+    return resolveNames(targets, List.copyOf(destroyedNames), states, random);
   }
 
-  /** Waits until none of the processes has another fault. */
+  /** Excludes {@code names} from the targets of all later faults. */
+  void markDestroyed(List<String> names) {
+    destroyedNames.addAll(names);
+  }
+
+  Set<String> getDestroyedNames() {
+    return Set.copyOf(destroyedNames);
+  }
+
+  /** Waits until none of the processes has another fault, or an earlier one that waits. */
   synchronized void claimTargets(List<String> names) throws InterruptedException {
-    while (!Collections.disjoint(claimedNames, names)) {
-      wait();
+    Object claim = new Object();
+    waitingClaims.put(claim, names);
+    try {
+      while (!Collections.disjoint(claimedNames, names)
+          || waitingClaims.entrySet().stream()
+              .takeWhile(entry -> !entry.getKey().equals(claim))
+              .anyMatch(entry -> !Collections.disjoint(entry.getValue(), names))) {
+        wait();
+      }
+      claimedNames.addAll(names);
+    } finally {
+      waitingClaims.remove(claim);
     }
-    claimedNames.addAll(names);
   }
 
   synchronized void releaseTargets(List<String> names) {
@@ -104,6 +129,10 @@ final class TargetSelector {
       case RANDOM_VENUE -> List.of(drawUnclaimed(venues, taken, random));
       case SEEDED_VENUE -> List.of(seededVenue);
       case ALL_VENUES -> venues;
+      case EVERY_THIRD_VENUE ->
+          IntStream.range(0, venues.size() / 3)
+              .mapToObj(index -> venues.get(3 * index + 2))
+              .toList();
       case RANDOM_GATEWAY ->
           gateways.isEmpty() ? gateways : List.of(drawUnclaimed(gateways, taken, random));
       case ALL_GATEWAYS -> gateways;

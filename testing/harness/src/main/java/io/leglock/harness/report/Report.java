@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.leglock.checker.model.AuditSettings;
 import io.leglock.checker.result.AuditResult;
 import io.leglock.checker.result.Violations;
+import io.leglock.harness.scenario.Objectives;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The verdict and the figures of one run, as JSON, as a web page and as text. */
 public final class Report {
+  /** The promises hold, but the run has missed an objective of its scenario. */
+  public static final int MISSED_OBJECTIVE_EXIT_CODE = 3;
+
   private static final int MAX_SUMMARY_EXAMPLES = 3;
   private static final int MAX_SUMMARY_HOSTS = 16;
 
@@ -38,17 +42,31 @@ public final class Report {
       AuditSettings settings,
       AuditResult result,
       @Nullable Measurements measurements) {
+    return create(title, settings, result, measurements, null);
+  }
+
+  /** Also compares the availability with {@code objectives}. */
+  public static Report create(
+      String title,
+      AuditSettings settings,
+      AuditResult result,
+      @Nullable Measurements measurements,
+      @Nullable Objectives objectives) {
     return new Report(
-        new ReportJson(settings, result).build(title, measurements), result.violations());
+        new ReportJson(settings, result).build(title, measurements, objectives),
+        result.violations());
   }
 
   public boolean isPassed() {
     return json.path("passed").asBoolean();
   }
 
-  /** Returns 0 if the audit passed, 1 on a violation, and otherwise 2: it is incomplete. */
+  /** Returns 1 on a violation, 2 if the audit is incomplete, 3 on a missed objective, or 0. */
   public int getExitCode() {
-    return isPassed() ? 0 : violations.countsByPromise().isEmpty() ? 2 : 1;
+    if (!isPassed()) {
+      return violations.countsByPromise().isEmpty() ? 2 : 1;
+    }
+    return json.path("missedObjectives").isEmpty() ? 0 : MISSED_OBJECTIVE_EXIT_CODE;
   }
 
   public ObjectNode getJson() {
@@ -93,6 +111,8 @@ public final class Report {
 
     if (!json.path("faults").isEmpty()) {
       appendFields(text, "faults", json, "maxFailoverMs");
+      appendFields(text, "available", json.path("availability"), "commitRatio", "maxPauseMs");
+      json.at("/availability/outages").forEach(outage -> appendAllFields(text, "outage", outage));
     }
     appendFields(text, "network", json.path("network"), "tls", "idleRoundTripMs");
     appendAllFields(text, "floor ms", json.at("/network/floorMs"));
@@ -134,7 +154,7 @@ public final class Report {
             String.format(
                 Locale.ROOT,
                 "%s: %,d groups audited against P1 to P5",
-                List.of("PASS", "FAIL", "INCOMPLETE").get(getExitCode()),
+                List.of("PASS", "FAIL", "INCOMPLETE", "MISSED").get(getExitCode()),
                 json.at("/audited/groups").asLong()));
     violations
         .countsByRule()
@@ -143,6 +163,7 @@ public final class Report {
                 line.append(
                     String.format(
                         Locale.ROOT, "; %,d broke %s %s", count, rule.getPromise(), rule)));
+    json.path("missedObjectives").forEach(miss -> line.append("; ").append(miss.asText()));
     return line.toString();
   }
 

@@ -9,12 +9,14 @@ import io.leglock.checker.model.Fault;
 import io.leglock.checker.model.Rule;
 import io.leglock.checker.model.Violation;
 import io.leglock.checker.result.AuditResult;
+import io.leglock.checker.result.Availability;
 import io.leglock.checker.result.Breakdown;
 import io.leglock.checker.result.Count;
 import io.leglock.checker.result.FailoverTimes;
 import io.leglock.checker.result.Tally;
 import io.leglock.checker.result.Timeline;
 import io.leglock.checker.result.Violations;
+import io.leglock.harness.scenario.Objectives;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
@@ -31,6 +33,7 @@ final class ReportJson {
   private final AuditResult result;
   private final long originMicros;
   private final double measuredSeconds;
+  private final Availability availability;
 
   ReportJson(AuditSettings settings, AuditResult result) {
     this.settings = settings;
@@ -49,9 +52,13 @@ final class ReportJson {
             ? offerMicros[offerMicros.length - 1] + Timeline.STEP_MICROS
             : settings.measuredEndMicros();
     measuredSeconds = (endMicros - originMicros) / 1e6;
+    availability =
+        Availability.computeAvailability(
+            settings, result.commitActivity(), originMicros, endMicros);
   }
 
-  ObjectNode build(String title, @Nullable Measurements measurements) {
+  ObjectNode build(
+      String title, @Nullable Measurements measurements, @Nullable Objectives objectives) {
     ObjectNode json =
         JsonNodeFactory.instance
             .objectNode()
@@ -78,6 +85,12 @@ final class ReportJson {
     putLocks(json);
     putViolations(json);
     putFaults(json);
+    if (!settings.shardReplicas().isEmpty()) {
+      json.set("availability", JsonDocument.MAPPER.valueToTree(availability));
+    }
+    if (objectives != null) {
+      objectives.listMisses(availability).forEach(json.putArray("missedObjectives")::add);
+    }
     json.putObject("audited")
         .put("groups", result.getCount(Count.GROUPS))
         .put("submissions", result.getCount(Count.SUBMISSIONS))

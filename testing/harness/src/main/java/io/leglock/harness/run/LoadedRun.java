@@ -2,6 +2,7 @@ package io.leglock.harness.run;
 
 import io.leglock.checker.format.FaultFile;
 import io.leglock.checker.remote.HostGroup;
+import io.leglock.harness.audit.ClusterAudit;
 import io.leglock.harness.fault.FaultContext;
 import io.leglock.harness.fault.FaultSchedule;
 import io.leglock.harness.fault.ShardLeaders;
@@ -13,6 +14,8 @@ import io.leglock.harness.scenario.Scenario;
 import io.leglock.operations.ClusterException;
 import io.leglock.operations.LocalCluster;
 import io.leglock.operations.Polling;
+import io.leglock.operations.ShardHealth;
+import io.leglock.runtime.config.ClusterConfig;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -24,7 +27,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Takes one host's part of a ready cluster through warm-up, the measured period, healing,
@@ -54,6 +56,7 @@ final class LoadedRun {
   private final StealTimeline steal = new StealTimeline();
   private final RunClock clock;
   private Map<Integer, String> leadersByShard = Map.of();
+  private List<List<String>> shardReplicas = List.of();
 
   LoadedRun(
       RunContext context, LoadPlan plan, LoadGenerator generator, ClockProbe.Reading clockReading) {
@@ -84,6 +87,11 @@ final class LoadedRun {
     return clock;
   }
 
+  /** Returns the nodes of each shard at the end of {@link #executeRun}, on the first host. */
+  List<List<String>> getShardReplicas() {
+    return shardReplicas;
+  }
+
   /** Leaves the processes stopped, and this host's histories and fault record on disk. */
   HostResult executeRun() throws IOException, InterruptedException {
     Path historyDirectory = Files.createDirectories(context.directory().getHistoryDirectory());
@@ -99,6 +107,7 @@ final class LoadedRun {
               scenario,
               new FaultContext(
                   cluster,
+                  context.nextInstallation(),
                   context.listLocalNames(),
                   group,
                   generator,
@@ -109,12 +118,13 @@ final class LoadedRun {
       group.beginPhase("load drain", LoadGenerator.FINISH_TIMEOUT);
       progress.print(generator.getFirstBasket());
       progress.println("Resolving open groups and reading old outcomes again");
-      sendLag = generator.finishLoad(Set.of(), this::checkProcesses);
+      sendLag = generator.finishLoad(faults.listDestroyedNodes(), this::checkProcesses);
       counters.readLoadGenerator(generator.listMetrics());
     }
     String quiescenceError = awaitQuiescence();
     counters.readAllProcesses();
     checkProcesses();
+    shardReplicas = fetchShardReplicas();
     group.beginPhase("shutdown", Duration.ofMinutes(1));
     cluster.stopAll(context.hosts().selectLocalNames(cluster.getConfig().coordinators()));
     group.awaitHosts("coordinators stopped");
@@ -134,6 +144,16 @@ final class LoadedRun {
         sendLag,
         faults.listRoundRecoveryMs(),
         quiescenceError);
+  }
+
+  /** Only a spare changes the placement during a run. */
+  private List<List<String>> fetchShardReplicas() {
+    ClusterConfig config = cluster.getConfig();
+    return config.listSpares().isEmpty() || context.hosts().index() != 0
+        ? ClusterAudit.listShardReplicas(config.toTopology())
+        : cluster.getAdminClient().fetchHealth(config.coordinators()).shards().stream()
+            .map(ShardHealth::votingNodes)
+            .toList();
   }
 
   /** The warm-up starts shortly after the last host is ready. Unix times are the first host's. */
@@ -166,6 +186,7 @@ final class LoadedRun {
           steal.sampleSteal(clock.getOffsetNs());
         };
     try {
+      faults.scheduleClosures();
       load.waitUntil(-BASELINE_LEAD_NS, healthCheck);
       counters.readAllProcesses();
       counters.readLoadGenerator(generator.listMetrics());

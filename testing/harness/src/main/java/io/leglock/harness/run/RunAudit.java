@@ -12,6 +12,7 @@ import io.leglock.checker.remote.RecordSender;
 import io.leglock.checker.result.AuditResult;
 import io.leglock.harness.audit.ClusterAudit;
 import io.leglock.harness.load.RunClock;
+import io.leglock.harness.scenario.FaultSpec;
 import io.leglock.harness.scenario.Scenario;
 import io.leglock.participant.ledger.StoredLedger;
 import io.leglock.protocol.group.NameFormat;
@@ -45,7 +46,11 @@ final class RunAudit {
 
   /** What one host contributes to the audit's settings. */
   private record HostFacts(
-      List<Fault> faults, long clockErrorMicros, long clockOffsetMicros, int processesPerCore) {}
+      List<Fault> faults,
+      List<List<String>> shardReplicas,
+      long clockErrorMicros,
+      long clockOffsetMicros,
+      int processesPerCore) {}
 
   private final RunContext context;
   private final RunHosts hosts;
@@ -61,8 +66,12 @@ final class RunAudit {
     config = context.cluster().getConfig();
   }
 
-  /** Returns the same settings on every host, and completes this host's fault record. */
-  AuditSettings agreeOnSettings() throws IOException, InterruptedException {
+  /**
+   * Returns the same settings on every host, with the first host's {@code shardReplicas}, and
+   * completes this host's fault record.
+   */
+  AuditSettings agreeOnSettings(List<List<String>> shardReplicas)
+      throws IOException, InterruptedException {
     Path faultFile = context.directory().getFaultFile();
     List<HostFacts> facts =
         context
@@ -71,6 +80,7 @@ final class RunAudit {
                 "audit settings",
                 new HostFacts(
                     FaultFile.read(faultFile),
+                    hosts.index() == 0 ? shardReplicas : List.of(),
                     measureClockError(),
                     Math.abs(startReading.offsetMicros()),
                     context.listLocalNames().size() / Runtime.getRuntime().availableProcessors()),
@@ -92,7 +102,7 @@ final class RunAudit {
             * facts.stream().mapToInt(HostFacts::processesPerCore).reduce(1, Math::max),
         clock.originMicros(),
         clock.originMicros() + RunClock.toNanos(scenario.durationSeconds()) / 1_000,
-        ClusterAudit.listShardReplicas(config.toTopology()),
+        facts.get(0).shardReplicas(),
         ReportSplits.listSplits(scenario, faults),
         faults,
         config.toCatalog().venueCount() > 1,
@@ -181,8 +191,15 @@ final class RunAudit {
         ClusterAudit.openLedgers(
             ledgers,
             startReading.offsetMicros(),
-            ledgers.isEmpty() ? Markets.NUMBERED : context.cluster().getDirectory().readMarkets()));
+            ledgers.isEmpty() ? Markets.NUMBERED : readMarkets()));
     return inputs;
+  }
+
+  /** This release cannot read the cluster's directory after an upgrade to a later one. */
+  private Markets readMarkets() {
+    return context.scenario().hasAction(FaultSpec.Action.CHANGE_MARKETS)
+        ? context.cluster().getDirectory().readMarkets()
+        : context.scenario().createMarkets();
   }
 
   /**

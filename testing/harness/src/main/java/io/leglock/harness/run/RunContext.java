@@ -3,6 +3,7 @@ package io.leglock.harness.run;
 import io.leglock.checker.remote.HostGroup;
 import io.leglock.harness.load.RunClock;
 import io.leglock.harness.scenario.Scenario;
+import io.leglock.operations.Installation;
 import io.leglock.operations.LocalCluster;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -14,6 +15,7 @@ record RunContext(
     RunHosts hosts,
     HostGroup group,
     LocalCluster cluster,
+    Installation nextInstallation,
     RunDirectory directory,
     PrintStream progress) {
   /** Returns the length of the warm-up and the measured period. */

@@ -12,6 +12,7 @@ import io.leglock.harness.scenario.Scenario;
 import io.leglock.operations.ClusterException;
 import io.leglock.operations.ClusterSpec;
 import io.leglock.operations.CpuAffinity;
+import io.leglock.operations.Installation;
 import io.leglock.operations.LocalCluster;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.runtime.config.YamlFiles;
@@ -40,6 +41,7 @@ public final class ScenarioRunner {
   private boolean keepData;
   private Path dataDirectory;
   private RunHosts hosts = RunHosts.ONE_MACHINE;
+  private Installation nextInstallation = Installation.CURRENT;
 
   public ScenarioRunner(Scenario scenario, Path outputDirectory, PrintStream progress) {
     this.scenario = scenario;
@@ -54,6 +56,12 @@ public final class ScenarioRunner {
    */
   public ScenarioRunner setHosts(RunHosts newHosts) {
     hosts = newHosts;
+    return this;
+  }
+
+  /** Sets the release to which the action {@code upgrade} moves processes. */
+  public ScenarioRunner setNextInstallation(Installation installation) {
+    nextInstallation = installation;
     return this;
   }
 
@@ -107,7 +115,8 @@ public final class ScenarioRunner {
             hosts.createCluster(
                 directory.getClusterDirectory(),
                 createSpec(scenario).setTls(scenario.cluster().tls()))) {
-      RunContext context = new RunContext(scenario, hosts, group, cluster, directory, progress);
+      RunContext context =
+          new RunContext(scenario, hosts, group, cluster, nextInstallation, directory, progress);
       requireEqualInput(context);
       ClockProbe.Reading clockReading =
           ClockProbe.measureClock(hosts, group, "first clock exchange");
@@ -132,9 +141,10 @@ public final class ScenarioRunner {
       }
       progress.println("Auditing the ledgers and the client histories");
       Verdict verdict =
-          auditRun(context, new RunAudit(context, run.getClock(), clockReading), results);
+          auditRun(context, run, new RunAudit(context, run.getClock(), clockReading), results);
       group.beginPhase("cleanup", Duration.ZERO);
-      if (verdict.exitCode() == 0 && !keepData) {
+      if ((verdict.exitCode() == 0 || verdict.exitCode() == Report.MISSED_OBJECTIVE_EXIT_CODE)
+          && !keepData) {
         directory.deleteBulkData();
       }
       group.expectExits();
@@ -173,6 +183,8 @@ public final class ScenarioRunner {
             .setVenueCount(size.venueCount())
             .setNodeCount(size.nodeCount())
             .setReplicaCount(size.replicaCount())
+            .setSpareCount(size.spareCount())
+            .setSpareTimeoutSeconds(size.spareTimeoutSeconds())
             .setGatewayCount(size.gatewayCount())
             .setAccountTokens(scenario.workload().clientPerAccount())
             .setLockTtlMs(size.lockTtlMs())
@@ -188,9 +200,10 @@ public final class ScenarioRunner {
     return spec;
   }
 
-  private Verdict auditRun(RunContext context, RunAudit audit, List<HostResult> results)
+  private Verdict auditRun(
+      RunContext context, LoadedRun run, RunAudit audit, List<HostResult> results)
       throws IOException, InterruptedException {
-    AuditSettings settings = audit.agreeOnSettings();
+    AuditSettings settings = audit.agreeOnSettings(run.getShardReplicas());
     AuditResult result = audit.auditGroups(settings);
     context.group().beginPhase("report", Duration.ZERO);
     Report report = null;
@@ -201,7 +214,8 @@ public final class ScenarioRunner {
               settings,
               result,
               new MergedResults(scenario, context.cluster().getConfig(), results)
-                  .toMeasurements(result.allGroups().sumTallies().getCommittedCount()));
+                  .toMeasurements(result.allGroups().sumTallies().getCommittedCount()),
+              scenario.objectives());
       report.write(outputDirectory);
     }
     Verdict verdict =

@@ -10,6 +10,8 @@ public record ClusterSize(
     int venueCount,
     int nodeCount,
     int replicaCount,
+    int spareCount,
+    @Nullable Integer spareTimeoutSeconds,
     int gatewayCount,
     @Nullable Integer laneCount,
     @Nullable Integer shardCount,
@@ -20,5 +22,11 @@ public record ClusterSize(
     requireRange("nodeCount", nodeCount, 1, MAX_PROCESS_COUNT);
     requireRange("replicaCount", replicaCount, 1, nodeCount);
     requireRange("gatewayCount", gatewayCount, 0, MAX_PROCESS_COUNT);
+    requireRange("spareCount", spareCount, 0, MAX_PROCESS_COUNT);
+  }
+
+  /** Includes the spares. */
+  public int countCoordinators() {
+    return nodeCount + spareCount;
   }
 }

@@ -51,15 +51,33 @@ public record FaultSpec(
     CLOCK_STEP,
     COPY_DISK,
     RETRY_STORM,
-    CHANGE_MARKETS;
+    CHANGE_MARKETS,
+    DESTROY,
+    CLOSE,
+    UPGRADE,
+    DOWNGRADE,
+    FINALIZE_UPGRADE;
 
     /** Returns whether the fault has a length, after which it is undone. */
     public boolean hasDuration() {
-      return this != CLOCK_STEP && this != COPY_DISK && hasTarget();
+      return this != CLOCK_STEP
+          && this != COPY_DISK
+          && this != DESTROY
+          && !changesRelease()
+          && hasTarget();
     }
 
     public boolean restartsTarget() {
       return this == KILL || this == STOP;
+    }
+
+    /** Returns whether the targets restart one at a time, from another installation. */
+    public boolean changesRelease() {
+      return this == UPGRADE || this == DOWNGRADE;
+    }
+
+    boolean isRepeatable() {
+      return this != DESTROY && this != CLOSE;
     }
 
     public boolean hasPeers() {
@@ -67,11 +85,11 @@ public record FaultSpec(
     }
 
     boolean hasTarget() {
-      return this != RETRY_STORM && this != CHANGE_MARKETS;
+      return this != RETRY_STORM && this != CHANGE_MARKETS && this != FINALIZE_UPGRADE;
     }
 
     boolean isVenueOnly() {
-      return this == CLOCK_STEP || this == VENUE_SETTINGS;
+      return this == CLOCK_STEP || this == VENUE_SETTINGS || this == CLOSE;
     }
 
     @Override

@@ -30,7 +30,8 @@ public record Scenario(
     List<FaultSpec> faults,
     @Nullable ChaosSpec chaos,
     @Nullable ObjectNode markets,
-    @Nullable Baskets baskets) {
+    @Nullable Baskets baskets,
+    @Nullable Objectives objectives) {
   static final double MAX_SECONDS = 7 * 86_400;
 
   public Scenario {
@@ -38,7 +39,7 @@ public record Scenario(
     requireRange("warmUpSeconds", warmUpSeconds, 0, MAX_SECONDS);
     workload.validateVenueCount(cluster.venueCount());
     venues.createSettings(cluster, workload, seed);
-    ScenarioChecks.validateFaults(cluster, durationSeconds, faults, chaos);
+    ScenarioChecks.validateFaults(cluster, warmUpSeconds, durationSeconds, faults, chaos);
     if (workload.clientPerAccount() && (markets != null || baskets != null)) {
       throw new IllegalArgumentException(
           "workload.clientPerAccount needs the numbered accounts alone: remove markets and baskets");
@@ -65,7 +66,8 @@ public record Scenario(
         scaled,
         chaos,
         markets,
-        baskets);
+        baskets,
+        objectives);
   }
 
   public Markets createMarkets() {
@@ -83,9 +85,14 @@ public record Scenario(
 
   /** Returns how many of the latest groups the load generator must keep for retry storms. */
   public int getMaxStormGroupCount() {
-    return Stream.concat(faults.stream(), chaos == null ? Stream.empty() : chaos.faults().stream())
-        .mapToInt(FaultSpec::groupCount)
-        .max()
-        .orElse(0);
+    return streamAllFaults().mapToInt(FaultSpec::groupCount).max().orElse(0);
+  }
+
+  public boolean hasAction(FaultSpec.Action action) {
+    return streamAllFaults().anyMatch(fault -> fault.action() == action);
+  }
+
+  private Stream<FaultSpec> streamAllFaults() {
+    return Stream.concat(faults.stream(), chaos == null ? Stream.empty() : chaos.faults().stream());
   }
 }

@@ -21,6 +21,7 @@ final class ScenarioChecks {
   private final ClusterSize cluster;
   private final Set<String> badDiskCoordinators = new HashSet<>();
   private final Set<String> badDiskVenues = new HashSet<>();
+  private int closureCount;
 
   private ScenarioChecks(ClusterSize cluster) {
     this.cluster = cluster;
@@ -38,6 +39,7 @@ final class ScenarioChecks {
 
   static void validateFaults(
       ClusterSize cluster,
+      double warmUpSeconds,
       double durationSeconds,
       List<FaultSpec> faults,
       @Nullable ChaosSpec chaos) {
@@ -48,22 +50,42 @@ final class ScenarioChecks {
       // Scaling to another duration may round a start time up.
       requireRange(path + ".atSeconds", fault.atSeconds(), 0, Math.ceil(durationSeconds));
       checks.validateFault(path, fault, fault.everySeconds() != null);
+      if (fault.action() == FaultSpec.Action.CLOSE) {
+        checks.countClosure(path, warmUpSeconds + durationSeconds);
+      }
     }
     for (int index = 0; chaos != null && index < chaos.faults().size(); index++) {
       checks.validateFault("chaos.faults[" + index + "]", chaos.faults().get(index), true);
     }
   }
 
+  /** A closure is one daily schedule. */
+  private void countClosure(String path, double loadSeconds) {
+    if (++closureCount > 1) {
+      throw new IllegalArgumentException(path + ".action is close: a scenario may have only one");
+    }
+    requireRange("with a close, warmUpSeconds + durationSeconds", loadSeconds, 0, 86_000);
+  }
+
   private void validateFault(String path, FaultSpec fault, boolean repeats) {
+    if (repeats && !fault.action().isRepeatable()) {
+      throw new IllegalArgumentException(
+          "%s.action is %s, which cannot repeat".formatted(path, fault.action()));
+    }
     for (String target : fault.target()) {
       NameFormat format = getNameFormat(path + ".target", target);
       boolean venue = format == NameFormat.VENUE;
       if (format == NameFormat.GATEWAY
           && fault.action() != FaultSpec.Action.PAUSE
-          && (fault.action() != FaultSpec.Action.KILL || fault.disk() != FaultSpec.Disk.INTACT)) {
+          && !fault.action().changesRelease()
+          && (!fault.action().restartsTarget() || fault.disk() != FaultSpec.Disk.INTACT)) {
         throw new IllegalArgumentException(
-            "%s.target is %s: a gateway takes only the actions pause and kill, without disk"
+            "%s.target is %s: a gateway takes only the actions pause, kill, stop, upgrade and downgrade, without disk"
                 .formatted(path, target));
+      }
+      if (fault.action() == FaultSpec.Action.DESTROY && venue) {
+        throw new IllegalArgumentException(
+            "%s.target is %s: action destroy needs a coordinator node".formatted(path, target));
       }
       if (fault.action().isVenueOnly() && !venue) {
         throw new IllegalArgumentException(
@@ -94,7 +116,10 @@ final class ScenarioChecks {
             || role == TargetRole.SEEDED_VENUE
             || role == TargetRole.SEEDED_COORDINATOR;
     boolean unbounded =
-        role == TargetRole.ALL_VENUES || role == TargetRole.ALL_COORDINATORS || (repeats && !fixed);
+        role == TargetRole.ALL_VENUES
+            || role == TargetRole.EVERY_THIRD_VENUE
+            || role == TargetRole.ALL_COORDINATORS
+            || (repeats && !fixed);
     Set<String> targets = venue ? badDiskVenues : badDiskCoordinators;
     targets.add(fixed ? target : path + targets.size());
     int limit = venue ? 1 : (cluster.replicaCount() - 1) / 2;
@@ -111,7 +136,7 @@ final class ScenarioChecks {
       return role.getNameFormat();
     }
     Map<NameFormat, Integer> countsByFormat = new LinkedHashMap<>();
-    countsByFormat.put(NameFormat.COORDINATOR, cluster.nodeCount());
+    countsByFormat.put(NameFormat.COORDINATOR, cluster.countCoordinators());
     countsByFormat.put(NameFormat.VENUE, cluster.venueCount());
     countsByFormat.put(NameFormat.GATEWAY, cluster.gatewayCount());
     countsByFormat.values().removeIf(count -> count == 0);

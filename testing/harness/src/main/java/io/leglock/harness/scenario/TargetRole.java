@@ -20,6 +20,8 @@ public enum TargetRole {
   /** One venue, which the seed fixes for the whole run. */
   SEEDED_VENUE(NameFormat.VENUE),
   ALL_VENUES(NameFormat.VENUE),
+  /** V02, V05 and so on. */
+  EVERY_THIRD_VENUE(NameFormat.VENUE),
   /** A gateway that has no other fault, or nothing in a cluster without separate gateways. */
   RANDOM_GATEWAY(NameFormat.GATEWAY),
   ALL_GATEWAYS(NameFormat.GATEWAY);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
 class TargetSelectorTest {
@@ -33,6 +34,48 @@ class TargetSelectorTest {
           selector.resolveTargets(List.of("random_venue", "random_venue"), states, random);
       assertThat(names).containsExactlyInAnyOrder("V00", "V02");
     }
+  }
+
+  @Test
+  void selectsNoDestroyedNode() {
+    selector.markDestroyed(List.of("C1"));
+
+    assertThat(selector.resolveTargets(List.of("all_coordinators"), states, random))
+        .containsExactly("C0", "C2");
+  }
+
+  @Test
+  void grantsOverlappingClaimsInTheOrderOfArrival() throws InterruptedException {
+    List<String> grantedClaims = new CopyOnWriteArrayList<>();
+    selector.claimTargets(List.of("C0"));
+    Thread first = startClaim(List.of("C0", "C1"), () -> grantedClaims.add("first"));
+    Thread second = startClaim(List.of("C1"), () -> grantedClaims.add("second"));
+
+    selector.releaseTargets(List.of("C0"));
+    first.join();
+    second.join();
+
+    assertThat(grantedClaims).containsExactly("first", "second");
+  }
+
+  /** Returns once the claim waits, or has been granted and released. */
+  private Thread startClaim(List<String> names, Runnable onGrant) {
+    Thread thread =
+        new Thread(
+            () -> {
+              try {
+                selector.claimTargets(names);
+                onGrant.run();
+                selector.releaseTargets(names);
+              } catch (InterruptedException e) {
+                throw new IllegalStateException(e);
+              }
+            });
+    thread.start();
+    while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
+      Thread.onSpinWait();
+    }
+    return thread;
   }
 
   @Test

@@ -16,6 +16,7 @@ import io.leglock.checker.model.Split;
 import io.leglock.checker.model.VenueEvent;
 import io.leglock.checker.partition.Resources;
 import io.leglock.checker.result.AuditResult;
+import io.leglock.harness.scenario.Objectives;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -111,6 +113,10 @@ class ReportTest {
             Fault.NEVER,
             Fault.NEVER,
             "");
+    return auditRun(null, Stream.concat(Stream.of(kill), Stream.of(otherFaults)).toList());
+  }
+
+  private Report auditRun(@Nullable Objectives objectives, List<Fault> faults) throws IOException {
     AuditSettings settings =
         new AuditSettings(
             50,
@@ -123,7 +129,7 @@ class ReportTest {
                 Split.ofAccounts("first account", 0, 0),
                 Split.ofVenue("uses", 1, true),
                 Split.ofVenue("avoids", 1, false)),
-            Stream.concat(Stream.of(kill), Stream.of(otherFaults)).toList(),
+            faults,
             true,
             0);
     AuditResult result =
@@ -136,7 +142,8 @@ class ReportTest {
         TITLE,
         settings,
         result,
-        new Measurements(3, 100, Map.of("V01", "east", "shard 1", "east"), Map.of("seed", 7)));
+        new Measurements(3, 100, Map.of("V01", "east", "shard 1", "east"), Map.of("seed", 7)),
+        objectives);
   }
 
   @Test
@@ -233,6 +240,62 @@ class ReportTest {
     assertThat(createReport().formatSummary().lines())
         .last()
         .isEqualTo("FAIL: 9 groups audited against P1 to P5; 1 broke P2 COMMIT_NOT_EXECUTED");
+  }
+
+  /**
+   * Each shard gets a group every 50 ms. V01 is closed from 200 to 300 ms, and shard 0 aborts its
+   * groups from 400 to 700 ms. All nodes are down from 1,000 to 1,200 ms, and shard 1 refuses its
+   * groups until {@code resumeAtMs}.
+   */
+  private Report createOutageReport(int resumeAtMs, Objectives objectives) throws IOException {
+    for (int atMs = 0; atMs < 2_000; atMs += 50) {
+      for (int shard = 0; shard < 2; shard++) {
+        String id = "group at " + atMs;
+        boolean isClosed = shard == 1 && atMs >= 200 && atMs < 300;
+        if (isClosed || (atMs >= 1_000 && atMs < (shard == 0 ? 1_300 : resumeAtMs))) {
+          addSubmit(id, shard, atMs, atMs + 5, Request.Result.REFUSED, "NO_QUORUM");
+        } else if (shard == 0 && atMs >= 400 && atMs < 700) {
+          addSubmit(id, shard, atMs, atMs + 5, Request.Result.ABORTED, "LEASE_EXPIRED");
+        } else {
+          addCommit(id, shard, atMs, atMs + 2, atMs + 5);
+        }
+      }
+    }
+    List<Fault> faults = new ArrayList<>(List.of(createFault(Fault.Kind.CLOSURE, "V01", 200, 299)));
+    Stream.of("C0", "C1", "C2")
+        .forEach(node -> faults.add(createFault(Fault.Kind.KILL, node, 1_000, 1_200)));
+    return auditRun(objectives, faults);
+  }
+
+  @Test
+  void measuresAvailabilityOutsideOutagesAndClosures() throws IOException {
+    Report report = createOutageReport(1_450, new Objectives(0.89, 350, 260));
+
+    JsonNode availability = report.getJson().get("availability");
+    assertThat(availability.get("offered").asInt()).isEqualTo(80 - 2 - 20);
+    assertThat(availability.get("committed").asInt()).isEqualTo(58 - 6);
+    assertThat(availability.at("/longestPauses/0"))
+        .hasToString("{\"shard\":0,\"atMs\":360,\"durationMs\":350}");
+    assertThat(availability.get("outages"))
+        .hasToString("[{\"atMs\":1000,\"resumeMs\":260,\"resumed\":true}]");
+    assertThat(report.getExitCode()).isZero();
+  }
+
+  @Test
+  void namesEachMissedObjective() throws IOException {
+    Report report = createOutageReport(1_450, new Objectives(0.9, 349, 259));
+
+    assertThat(report.getExitCode()).isEqualTo(Report.MISSED_OBJECTIVE_EXIT_CODE);
+    assertThat(report.formatVerdict())
+        .startsWith("MISSED")
+        .endsWith(
+            "commitRatio 0.896551 is below 0.9; maxPauseMs 350 is above 349; resumeMs 260 is above 259");
+  }
+
+  @Test
+  void missesTheObjectivesIfOneShardNeverResumes() throws IOException {
+    assertThat(createOutageReport(2_000, new Objectives(0, 10_000, 10_000)).formatVerdict())
+        .endsWith("trading did not resume after the outage at 1000 ms");
   }
 
   private static Fault createFault(Fault.Kind kind, String target, int startMs, int endMs) {

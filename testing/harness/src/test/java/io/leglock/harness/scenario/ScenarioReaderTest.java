@@ -140,8 +140,12 @@ class ScenarioReaderTest {
           faults: [{action: kill, target: [C0, C1], disk: old}] | at most 1 of the coordinator nodes
           faults: [{action: kill, target: all_venues, disk: old}] | at most 1 venue
           faults: [{action: kill, target: G0}]                  | target "G0" is unknown
-          faults: [{action: kill, target: all_gateways, disk: old}] | only the actions pause and kill
+          faults: [{action: kill, target: all_gateways, disk: old}] | only the actions pause, kill, stop
           faults: [{action: partition, target: C0, peers: all_gateways}] | use clients
+          faults: [{action: destroy, target: V01}]              | destroy needs a coordinator node
+          faults: [{action: destroy, target: C0, everySeconds: 1}] | destroy, which cannot repeat
+          faults: [{action: close, target: V01}, {action: close, target: V02}] | may have only one
+          objectives: {minCommitRatio: 0.9, maxPauseMs: 100}    | maxResumeMs
           workload: {clientPerAccount: true, clientCount: 600}  | set accountCount instead
           """)
   void namesTheFieldOfBadInput(String yaml, String expectedMessage) {
