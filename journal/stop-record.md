@@ -21,6 +21,7 @@ Only the last two were built. The figures of the first two are from an earlier r
 The record was designed for three voters and one holder. It generalizes: **the holders and the replica are exactly a majority, and a start needs all holders.** An ordinary
 start of five misses at most one peer, so it reaches one of two holders and spends the record. So does a change of the membership. Giving the record to all peers looks more
 available, but two starts can then use different peers (`STOP_ANY_HOLDERS`).
+An operator's resume [broke that argument](bugs/resume-leaves-stop-record.md).
 
 ## Evidence
 

@@ -9,6 +9,7 @@
  * lose its disk after its removal, and both may restart with the placement from before the move.
  * With UPGRADE=1, release 0.3.0 makes the move, and node 1 keeps its placement.
  * STOP=1 needs OLD_DISK=1. Node 0 then stops cleanly before its restart, and restarts twice.
+ * An operator may resume a start on a current disk without one node, which keeps running.
  * Each MUTANT value removes one rule and must produce a violation.
  */
 #ifndef N
@@ -67,6 +68,7 @@
 #define STOP_ANY_HOLDERS 21      /* all peers hold a record, and any majority may use it */
 #define STOP_CONTINUES 22        /* a node votes and acknowledges after it has sent its record */
 #define STOP_IGNORES_RECORD 23   /* a start takes no term or position from its record */
+#define STOP_RESUME_SKIPS 24     /* an operator resumes a start that has reached no holder */
 
 #define FOLLOWER 0
 #define CANDIDATE 1
@@ -105,12 +107,14 @@ byte oldTokenSet, oldChallengeSet; /* the same, of the first of two restarts */
 byte replyPositions[N], latestPosition, latestCommitted, latestEffective;
 bool isErased, hasErasedReply;
 /* StopRecord of node 0: where it is in flight or held, and who has replied with it. */
-bool isStopped;
+bool isStopped, isDiskCurrent, hasLoggedHolders;
 byte restartCount, stopTerm, stopPosition, sentSet, heldSet, recordReplySet;
 hidden byte i, j;
 
 #define HOLDERS (MUTANT == STOP_ANY_HOLDERS -> ALL_NODES - 1 : (N == 3 -> 2 : 6))
 #define HAS_RECORD (STOP && IS_MAJORITY(recordReplySet | BIT(0), ALL_NODES))
+#define CAN_RESUME (isDiskCurrent && IS_MAJORITY(newTokenSet | BIT(0), ALL_NODES) && \
+  (!hasLoggedHolders || (newTokenSet & HOLDERS) || MUTANT == STOP_RESUME_SKIPS))
 #define IS_ACTIVE ((_pid != 0 || (!isProbing && (!isStopped || MUTANT == STOP_CONTINUES))) && \
   (_pid != FORMER_VOTER || !isErased))
 #define COUNTED_SET(placement) (newTokenSet | (MUTANT == OLD_DISK_FEW_REPLIES)) & \
@@ -173,14 +177,14 @@ inline adoptLatestLog() {
 inline evaluateReplies(placement) {
   d_step {
     isProbing && _pid == 0 &&
-    (HAS_RECORD ||
+    (HAS_RECORD || CAN_RESUME ||
       (HAS_REPLIES(latestCommitted, placement) && HAS_REPLIES(latestEffective, placement))) ->
     if
     :: HAS_RECORD && MUTANT != STOP_IGNORES_RECORD ->
       minLogPosition = stopPosition; seenTerm = MAX(seenTerm, stopTerm)
     :: else
     fi;
-    recordReplySet = 0;
+    recordReplySet = 0; isDiskCurrent = false; hasLoggedHolders = false;
     for (i : 1 .. N - 1) {
       minLogPosition = ((latestCommitted | latestEffective) & BIT(i) ->
         MAX(minLogPosition, replyPositions[i]) : minLogPosition);
@@ -265,6 +269,9 @@ inline handleIndex(index) {
   :: d_step { /* node 0 restarts on a disk that ends before this index */
       OLD_DISK && _pid == 0 && restartCount <= STOP && !isProbing && index <= SELF.lastIndex + 1 &&
       (!STOP || hasRestarted || isStopped) ->
+      /* A current disk has the whole log, the term and the vote, and lacks no earlier entry. */
+      isDiskCurrent = STOP && index > SELF.lastIndex && minLogPosition == 0 &&
+        SELF.term == TERM_OF(LAST_ENTRY(0));
       restartCount++; isStopped = false; minLogPosition = 0;
       /* Three voters need no fence, and its history would only multiply the states. */
       oldTokenSet = (N > 3 -> newTokenSet : 0); oldChallengeSet = (N > 3 -> newChallengeSet : 0);
@@ -344,7 +351,10 @@ end:
   :: d_step { /* beginStop */
       STOP && _pid == 0 && !isStopped && !hasRestarted ->
       becomeFollower(0); isStopped = true;
-      stopTerm = SELF.term; stopPosition = POSITION(0); sentSet = HOLDERS
+      stopTerm = SELF.term; stopPosition = POSITION(0); sentSet = HOLDERS; hasLoggedHolders = true
+    }
+  :: d_step { /* beginStop, while more voters run than a record needs */
+      STOP && _pid == 0 && !isStopped && !hasRestarted -> becomeFollower(0); isStopped = true
     }
   :: d_step { /* tryHoldRecord */
       sentSet & BIT(_pid) -> sentSet = sentSet & ~BIT(_pid); heldSet = heldSet | BIT(_pid)

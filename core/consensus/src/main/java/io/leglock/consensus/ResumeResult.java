@@ -9,5 +9,7 @@ public enum ResumeResult {
   /** The nodes that have replied are no majority of the voters, or none has a log. */
   NO_MAJORITY,
   /** Its own log is empty or damaged, so it is certainly not current. */
-  LOG_LOST
+  LOG_LOST,
+  /** Only the skipped nodes hold the record of its last stop, and they may still be running. */
+  STOP_RECORD_HELD
 }

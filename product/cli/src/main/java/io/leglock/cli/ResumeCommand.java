@@ -18,8 +18,7 @@ import picocli.CommandLine.Option;
     name = "resume",
     description = {
       "Resumes the shards on which a node has crashed while another is dead.",
-      "Use it only if no running node's disk was restored from a copy, and the named nodes' processes have ended.",
-      "A node that is only paused or partitioned must restart before it reconnects. Otherwise outcomes can be lost."
+      "Use it only if no running node's disk was restored from a copy."
     })
 final class ResumeCommand implements Runnable {
   @Mixin private ClusterOption cluster = new ClusterOption();
@@ -37,6 +36,11 @@ final class ResumeCommand implements Runnable {
       description = "Also resumes a replica whose log is empty or was damaged.")
   private boolean acceptsLostLog;
 
+  @Option(
+      names = "--confirm-exit",
+      description = "Confirms that the named nodes are not merely partitioned, where that matters.")
+  private boolean confirmsExit;
+
   @Override
   public void run() {
     ClusterDirectory directory = cluster.getDirectory();
@@ -44,7 +48,7 @@ final class ResumeCommand implements Runnable {
     AdminClient admin = new AdminClient(directory);
     List<String> deadNodes =
         names.stream().map(name -> parseDeadNode(config, admin, name)).toList();
-    ResumeRequest request = new ResumeRequest(deadNodes, acceptsLostLog);
+    ResumeRequest request = new ResumeRequest(deadNodes, acceptsLostLog, confirmsExit);
     List<String> problems = new ArrayList<>();
     boolean hasResumed = false;
     for (ProcessConfig node : config.coordinators()) {

@@ -1,6 +1,7 @@
 package io.leglock.server;
 
 import io.leglock.consensus.ResumeResult;
+import io.leglock.consensus.Resumption;
 import io.leglock.consensus.raft.RaftReplicaHost;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.runtime.config.YamlFiles;
@@ -59,13 +60,16 @@ final class ReplicaHosts {
     Set<Integer> deadNodes =
         request.deadNodes().stream().map(NameFormat.COORDINATOR::parse).collect(Collectors.toSet());
     LOG.warn(
-        "token \"{}\" asks to resume without {}, with acceptsLostLog {}",
+        "token \"{}\" asks to resume without {}, with acceptsLostLog {} and confirmsExit {}",
         tokenName,
         request.deadNodes(),
-        request.acceptsLostLog());
+        request.acceptsLostLog(),
+        request.confirmsExit());
+    Resumption resumption =
+        new Resumption(deadNodes, request.acceptsLostLog(), request.confirmsExit());
     ResumeRequest.Reply reply = new ResumeRequest.Reply(new ArrayList<>(), new LinkedHashMap<>());
     for (Host host : hosts) {
-      host.submitCall(replicas -> replicas.resumeWithout(deadNodes, request.acceptsLostLog()))
+      host.submitCall(replicas -> replicas.resumeWithout(resumption))
           .orTimeout(RESUME_TIMEOUT_SECONDS, TimeUnit.SECONDS)
           .join()
           .forEach((shard, result) -> addResult(reply, host.groupNamer().apply(shard), result));
@@ -96,6 +100,12 @@ final class ReplicaHosts {
               .put(
                   group,
                   "its log is empty or was damaged, so outcomes that only this node and a dead one had are lost; if no dead node can return, add --accept-lost-log");
+      case STOP_RECORD_HELD ->
+          reply
+              .refusals()
+              .put(
+                  group,
+                  "only the named nodes hold the record of its last stop, and one that is merely partitioned could later lose outcomes with it; reconnect them, or power them off and add --confirm-exit");
     }
   }
 }

@@ -47,7 +47,8 @@ class DeadNodeRestartEndToEndTest {
             CliCluster.TIMEOUT,
             () -> cluster.runStatus().contains("cluster resume --without C0") ? null : "no stall");
         cluster.assertCommandError("cluster resume --without C2", "\"C2\" is running");
-        String request = "{\"deadNodes\": [\"C0\"], \"acceptsLostLog\": false}";
+        String request =
+            "{\"deadNodes\": [\"C0\"], \"acceptsLostLog\": false, \"confirmsExit\": false}";
         assertThat(cluster.sendRequest("C1", "unknown", ResumeRequest.PATH, request).statusCode())
             .isEqualTo(401);
         cluster.runCommand("cluster resume --without C0");

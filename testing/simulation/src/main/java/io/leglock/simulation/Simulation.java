@@ -134,6 +134,7 @@ public final class Simulation {
           List.of(
               scripts::runStaleMajority,
               scripts::runFullRestart,
+              scripts::runRestartWithDeadMinority,
               scripts::runNodeReplacement,
               scripts::runScatteredDamage);
       context.random().pickElement(choices).run();

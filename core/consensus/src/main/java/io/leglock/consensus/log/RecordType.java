@@ -13,5 +13,7 @@ enum RecordType {
   /** Discards the shard's earlier records, except its tombstone. */
   RESET,
   /** Whether the replica has lost its log and has not caught up since. */
-  LOG_LOST
+  LOG_LOST,
+  /** The nodes that may hold a stop record which no start has spent. */
+  STOP_HOLDERS
 }

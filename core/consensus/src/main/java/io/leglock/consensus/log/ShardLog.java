@@ -3,6 +3,7 @@ package io.leglock.consensus.log;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.storage.log.DurableLog;
 import java.util.ArrayDeque;
+import java.util.List;
 
 /** One shard's records in the lane's log, and the actions that wait for them to be durable. */
 public final class ShardLog {
@@ -44,6 +45,10 @@ public final class ShardLog {
 
   public void writeLogLost(boolean isLogLost) {
     writeRecord(RecordType.LOG_LOST, out -> out.writeBoolean(isLogLost));
+  }
+
+  public void writeStopHolders(List<Integer> holders) {
+    writeRecord(RecordType.STOP_HOLDERS, out -> out.writeIntList(holders));
   }
 
   public void writeReset() {

@@ -19,6 +19,7 @@ public final class StoredShard {
   private int votedNode = -1;
   private long commitIndex;
   private boolean isLogLost;
+  private List<Integer> stopHolders = List.of();
   private @Nullable SnapshotImage snapshot;
   private @Nullable LogSummary tombstone;
 
@@ -52,6 +53,10 @@ public final class StoredShard {
   /** {@code hasJoined} says whether other data shows that this node had a replica. */
   public boolean isLogLost(boolean hasJoined) {
     return isLogLost || (hasJoined && !hasReplica() && tombstone == null);
+  }
+
+  public List<Integer> getStopHolders() {
+    return stopHolders;
   }
 
   public int getTerm() {
@@ -118,6 +123,9 @@ public final class StoredShard {
     if (isLogLost) {
       log.writeLogLost(true);
     }
+    if (!stopHolders.isEmpty()) {
+      log.writeStopHolders(stopHolders);
+    }
     log.writeTerm(term, votedNode);
     if (snapshot != null) {
       log.writeSnapshot(snapshot);
@@ -140,7 +148,9 @@ public final class StoredShard {
       case SNAPSHOT -> addSnapshot(SnapshotImage.decode(in));
       case TOMBSTONE -> tombstone = LogSummary.decode(in);
       case LOG_LOST -> isLogLost = in.readBoolean();
+      case STOP_HOLDERS -> stopHolders = in.readIntList();
       case RESET -> {
+        stopHolders = List.of();
         isLogLost = false;
         entries.clear();
         snapshot = null;

@@ -29,6 +29,19 @@ final class HeldStopRecords {
     return true;
   }
 
+  /**
+   * Drops each record that {@code sender} does not hold although it is a voter. That voter takes
+   * part in Raft again, so it may have done so with a start that an operator resumed.
+   */
+  void onRaftMessage(int sender) {
+    if (!recordsByNode.isEmpty()) {
+      recordsByNode
+          .values()
+          .removeIf(
+              record -> record.summary().hasVoter(sender) && !record.holders().contains(sender));
+    }
+  }
+
   /** Returns the record for the start {@code nonce} of {@code node}, if that is its first. */
   @Nullable StopRecord findRecord(int node, long nonce, LogSummary own) {
     StopRecord record = recordsByNode.get(node);

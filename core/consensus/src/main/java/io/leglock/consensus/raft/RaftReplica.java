@@ -4,6 +4,7 @@ import io.leglock.consensus.Health;
 import io.leglock.consensus.Replica;
 import io.leglock.consensus.ReplicatedStateMachine;
 import io.leglock.consensus.ResumeResult;
+import io.leglock.consensus.Resumption;
 import io.leglock.consensus.log.Entry;
 import io.leglock.consensus.log.EntryBuffer;
 import io.leglock.consensus.log.LogPosition;
@@ -58,6 +59,9 @@ final class RaftReplica implements Replica {
   /** Set from a clean stop on, after which the replica takes no part in Raft. */
   private @Nullable StopExchange stopExchange;
 
+  /** The nodes that may hold a record of this replica that no start has spent. It is logged. */
+  private List<Integer> stopHolders;
+
   private boolean isStopped;
   private boolean isRemoved;
 
@@ -77,6 +81,7 @@ final class RaftReplica implements Replica {
     this.machine = machine;
     desiredNodes = validateNodes(shard, placement.nodes());
     entries = new EntryBuffer(stored.getBase());
+    stopHolders = stored.getStopHolders();
 
     applier =
         new Applier(machine, entries, log, stored, validateNodes(shard, placement.initialNodes()));
@@ -249,6 +254,7 @@ final class RaftReplica implements Replica {
           new StopExchange(
               context.getNode(),
               sender,
+              this::writeStopHolders,
               probe.getNonce(),
               exchange.summarizeLog(),
               hasCurrentLog());
@@ -260,9 +266,9 @@ final class RaftReplica implements Replica {
     return stopExchange == null || stopExchange.isComplete();
   }
 
-  ResumeResult resumeWithout(Set<Integer> deadNodes, boolean acceptsLostLog) {
+  ResumeResult resumeWithout(Resumption resumption) {
     ResumeResult result =
-        probe.skipNodes(deadNodes, acceptsLostLog, exchange.summarizeLog(), desiredNodes);
+        probe.skipNodes(resumption, stopHolders, exchange.summarizeLog(), desiredNodes);
     if (result == ResumeResult.RESUMED) {
       context.metrics().countEvent("raft_resumed_by_operator");
     }
@@ -317,7 +323,7 @@ final class RaftReplica implements Replica {
 
   void onTick(long maxRetainedBytes) {
     if (stopExchange != null) {
-      stopExchange.sendNotices();
+      stopExchange.onTick();
     }
     if (isSilent()) {
       return;
@@ -374,6 +380,7 @@ final class RaftReplica implements Replica {
     }
     if (!isStopped) {
       log.writeLogLost(probe.isLogLost());
+      writeStopHolders(stopHolders);
       log.writeTerm(core.getTerm(), core.getVotedNode());
       applier.beginCheckpoint();
     }
@@ -392,6 +399,13 @@ final class RaftReplica implements Replica {
     return !isSilent() && probe.hasReachedMinLogPosition();
   }
 
+  private void writeStopHolders(List<Integer> holders) {
+    if (!holders.isEmpty() || !stopHolders.isEmpty()) {
+      stopHolders = holders;
+      log.writeStopHolders(holders);
+    }
+  }
+
   private void onStopNotice(int node, StopNotice notice) {
     boolean canHold = hasCurrentLog();
     boolean isHeld =
@@ -405,6 +419,10 @@ final class RaftReplica implements Replica {
   }
 
   private void onRaftMessage(int node, PeerMessage message, long challenge) {
+    if (!(message instanceof VoteRequest || message instanceof StopReply)) {
+      // A voter that receives nothing sends vote requests, and cannot answer the next start.
+      heldStopRecords.onRaftMessage(node);
+    }
     if (message instanceof Append append) {
       onAppend(node, append);
     } else if (message instanceof AppendReply reply) {
@@ -551,6 +569,7 @@ final class RaftReplica implements Replica {
     boolean wasProbing = probe.isProbing();
     probe.evaluateReplies(exchange.summarizeLog(), desiredNodes);
     if (wasProbing && !probe.isProbing()) {
+      writeStopHolders(List.of());
       core.becomeFollower(Math.max(core.getTerm(), probe.getSeenTerm()));
       if (probe.hasLeaderOfRestartedMajority(exchange.summarizeLog())) {
         // It would continue without the checks of a cold start, so end its term.

@@ -6,6 +6,7 @@ import io.leglock.consensus.Replica;
 import io.leglock.consensus.ReplicaHost;
 import io.leglock.consensus.ReplicatedStateMachine;
 import io.leglock.consensus.ResumeResult;
+import io.leglock.consensus.Resumption;
 import io.leglock.consensus.log.LogSummary;
 import io.leglock.consensus.log.ShardLog;
 import io.leglock.consensus.log.SnapshotImage;
@@ -133,8 +134,9 @@ public final class RaftReplicaHost implements ReplicaHost {
   }
 
   /**
-   * Ends the votes and acknowledgements of every open replica for good. Each leaves a record with
-   * its peers, with which its next start needs only a majority that includes itself.
+   * Ends the votes and acknowledgements of every open replica for good. While voters are down, each
+   * leaves a record with its peers, with which its next start needs only a majority that includes
+   * itself.
    */
   public void beginStop() {
     replicas.forEach(RaftReplica::beginStop);
@@ -146,13 +148,13 @@ public final class RaftReplicaHost implements ReplicaHost {
   }
 
   /**
-   * Ends the restarted replicas' wait for {@code deadNodes}, and returns each shard's result. With
-   * an old disk here, this can lose entries that only this node and a dead one had.
+   * Ends the restarted replicas' wait for dead nodes, and returns each shard's result. With an old
+   * disk here, this can lose entries that only this node and a dead one had.
    */
-  public Map<Integer, ResumeResult> resumeWithout(Set<Integer> deadNodes, boolean acceptsLostLog) {
+  public Map<Integer, ResumeResult> resumeWithout(Resumption resumption) {
     Map<Integer, ResumeResult> results = new TreeMap<>();
     for (RaftReplica replica : replicas) {
-      results.put(replica.getShard(), replica.resumeWithout(deadNodes, acceptsLostLog));
+      results.put(replica.getShard(), replica.resumeWithout(resumption));
     }
     return results;
   }

@@ -1,6 +1,7 @@
 package io.leglock.consensus.raft;
 
 import io.leglock.consensus.ResumeResult;
+import io.leglock.consensus.Resumption;
 import io.leglock.consensus.log.LogPosition;
 import io.leglock.consensus.log.LogSummary;
 import io.leglock.consensus.log.Membership;
@@ -255,16 +256,19 @@ final class RestartProbe {
   }
 
   /**
-   * Takes the operator's word that this disk is current, so that {@code deadNodes} need not reply.
-   * The replies of the others still bound the terms and the log position.
+   * Takes the operator's word that this disk is current, so that the dead nodes need not reply. The
+   * replies of the others still bound the terms and the log position.
    */
   ResumeResult skipNodes(
-      Set<Integer> deadNodes, boolean acceptsLostLog, LogSummary own, List<Integer> desiredNodes) {
+      Resumption resumption,
+      List<Integer> stopHolders,
+      LogSummary own,
+      List<Integer> desiredNodes) {
     Set<Integer> missingNodes = findMissingNodes(own, desiredNodes);
     if (!isProbing() || missingNodes.isEmpty()) {
       return ResumeResult.NOT_WAITING;
     }
-    if (!deadNodes.containsAll(missingNodes)) {
+    if (!resumption.deadNodes().containsAll(missingNodes)) {
       return ResumeResult.WAITS_FOR_OTHER_NODES;
     }
     LogSummary latest = findLatest(own);
@@ -277,8 +281,14 @@ final class RestartProbe {
         || !latest.effective().hasMajority(hasReplied)) {
       return ResumeResult.NO_MAJORITY;
     }
-    if (!acceptsLostLog && (isLogLost() || own.position().equals(LogPosition.ORIGIN))) {
+    if (!resumption.acceptsLostLog()
+        && (isLogLost() || own.position().equals(LogPosition.ORIGIN))) {
       return ResumeResult.LOG_LOST;
+    }
+    boolean isRecordSpent =
+        stopHolders.isEmpty() || stopHolders.stream().anyMatch(replies::containsKey);
+    if (!isRecordSpent && !resumption.confirmsExit()) {
+      return ResumeResult.STOP_RECORD_HELD;
     }
     skippedNodes = missingNodes;
     return ResumeResult.RESUMED;

@@ -13,7 +13,8 @@ import java.util.List;
  * <p>A second use would hide the promises made after the first. The holders and the replica are
  * exactly a majority of the voters. So every start reaches a holder, which then gives the record to
  * no later start, and every change of the membership reaches one too. Only a start that an operator
- * resumes reaches none, so the nodes that it skips must have lost their memory.
+ * resumes may reach none. The replica logs the holders, and then needs the operator's word that
+ * their processes have ended.
  *
  * @param nonce that of the start which this stop ends
  */

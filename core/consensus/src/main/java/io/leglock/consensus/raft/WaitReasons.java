@@ -20,7 +20,7 @@ final class WaitReasons {
   static String describeProbe(Collection<Integer> missingNodes) {
     return "waiting for the log positions of "
         + formatNodes(missingNodes)
-        + ", because this replica's disk may be old or empty; start or reconnect them. If their processes have ended and no running node's disk was restored, run `leglock cluster resume --without "
+        + ", because this replica's disk may be old or empty; start or reconnect them. If they are dead and no running node's disk was restored, run `leglock cluster resume --without "
         + formatNodes(missingNodes).replace(" ", "")
         + "`. If a majority of the shard's disks are old or lost, run `leglock recover`";
   }

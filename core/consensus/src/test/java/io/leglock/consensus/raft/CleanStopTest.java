@@ -3,7 +3,11 @@ package io.leglock.consensus.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.consensus.ResumeResult;
-import io.leglock.consensus.raft.PeerMessage.ProbeReply;
+import io.leglock.consensus.Resumption;
+import io.leglock.consensus.log.LogPosition;
+import io.leglock.consensus.log.LogSummary;
+import io.leglock.consensus.log.Membership;
+import io.leglock.consensus.raft.PeerMessage.Probe;
 import io.leglock.consensus.raft.PeerMessage.StopNotice;
 import io.leglock.consensus.raft.PeerMessage.VoteRequest;
 import java.util.List;
@@ -12,10 +16,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restart while a minority of the voters is dead. */
 class CleanStopTest {
-  private static final int STOP_MS = 60;
+  private static final int STOP_MS = 160;
 
   enum DiskState {
     CURRENT,
@@ -78,14 +83,16 @@ class CleanStopTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3,2", "5,2", "5,3", "5,4"})
+  @CsvSource({"3,2", "5,2", "5,3"})
   void copyOfTheStoppedDiskCannotUseTheRecordAgain(int replicaCount, int missedRank) {
     startShard(replicaCount, replicaCount);
-    dropNoticesToLeader();
+    separateHolders();
     getNode(1).stopCleanly(STOP_MS);
     SimulatedNode.Disk stoppedDisk = getNode(1).getDisk().copy();
-    // Of five voters, a start can miss one.
-    cluster.isolateNodes(replicaCount == 5 ? List.of(nodes.get(missedRank)) : List.of());
+    if (replicaCount == 5) {
+      // Of five voters, a start can miss one.
+      cluster.isolateNodes(List.of(nodes.get(missedRank)));
+    }
     getNode(1).start();
     cluster.runFor(300);
 
@@ -93,24 +100,99 @@ class CleanStopTest {
   }
 
   @Test
-  void onlyOnePeerOfThreeHoldsTheRecord() {
+  void noRecordIsLeftWhileEveryVoterRuns() {
     startShard(3, 3);
     getNode(1).stopCleanly(STOP_MS);
 
+    assertThat(cluster.getEventCount("raft_stop_record_held")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void oldDiskCannotStartWithThePartitionedNodeThatAResumeSkipped(int skippedRank) {
+    startShard(3, 3);
+    getNode(1).stopCleanly(STOP_MS);
+    SimulatedNode.Disk stoppedDisk = getNode(1).getDisk().copy();
+    cluster.isolateNodes(List.of(nodes.get(skippedRank)));
+    getNode(1).start();
+    cluster.runFor(300);
+
+    assertThat(getNode(1).resumeWithout(Set.of(nodes.get(skippedRank)), false))
+        .isEqualTo(ResumeResult.RESUMED);
+    assertThatDiskCannotStart(stoppedDisk, nodes.get(skippedRank));
+  }
+
+  @Test
+  void resumeWithoutTheHolderNeedsItsExitConfirmed() {
+    stopAndStartWithoutHolder();
+    // The holders outlast a start that has not reached them, and its checkpoints.
+    cluster.runFor(1_000);
+    getNode(1).kill();
+    getNode(1).start();
+    cluster.runFor(300);
+
+    assertThat(getNode(1).resumeWithout(Set.of(nodes.get(2)), false))
+        .isEqualTo(ResumeResult.STOP_RECORD_HELD);
+    cluster.assertNoProgress();
+    getNode(2).kill();
+    resumeWithConfirmedExit();
+  }
+
+  @Test
+  void spentRecordNeedsNoConfirmation() {
+    stopAndStartWithoutHolder();
+    cluster.healPartition();
+    cluster.awaitConvergence();
+    getNode(2).kill();
+    getNode(1).kill();
+    getNode(1).start();
+    cluster.runFor(300);
+
+    assertThat(getNode(1).resumeWithout(Set.of(nodes.get(2)), false))
+        .isEqualTo(ResumeResult.RESUMED);
+  }
+
+  @Test
+  void holderThatReconnectsAfterAFalseConfirmationDropsTheRecord() {
+    SimulatedNode.Disk stoppedDisk = stopAndStartWithoutHolder();
+    resumeWithConfirmedExit();
+    cluster.healPartition();
+    cluster.awaitConvergence();
+
+    assertThatDiskCannotStart(stoppedDisk, nodes.get(2));
+  }
+
+  /** Node 2 gets node 1's record and is then partitioned. Returns node 1's disk at its stop. */
+  private SimulatedNode.Disk stopAndStartWithoutHolder() {
+    startShard(3, 3);
+    cluster.isolateNodes(List.of(nodes.get(0)));
+    getNode(1).stopCleanly(STOP_MS);
     assertThat(cluster.getEventCount("raft_stop_record_held")).isOne();
+    SimulatedNode.Disk stoppedDisk = getNode(1).getDisk().copy();
+    cluster.healPartition();
+    cluster.isolateNodes(List.of(nodes.get(2)));
+    getNode(1).start();
+    cluster.runFor(300);
+    return stoppedDisk;
+  }
+
+  private void resumeWithConfirmedExit() {
+    assertThat(getNode(1).resumeWithout(new Resumption(Set.of(nodes.get(2)), false, true)))
+        .isEqualTo(ResumeResult.RESUMED);
+    awaitCommits();
   }
 
   @Test
   void holderRejectsARecordThatTheNextStartHasOvertaken() {
     startShard(3, 3);
-    dropNoticesToLeader();
+    separateHolders();
     cluster.holdMessages(
         (sender, receiver, message) ->
             message instanceof StopNotice notice && notice.record() != null);
     getNode(1).stopCleanly(STOP_MS);
     SimulatedNode.Disk stoppedDisk = getNode(1).getDisk().copy();
     getNode(1).start();
-    cluster.awaitConvergence();
+    awaitCommits();
     cluster.releaseMessages();
 
     assertThatDiskCannotStart(stoppedDisk, nodes.get(2));
@@ -141,20 +223,17 @@ class CleanStopTest {
 
   @Test
   void holderDropsTheRecordAtAMembershipEntry() {
-    startShard(4, 3);
-    dropNoticesToLeader();
-    getNode(1).stopCleanly(STOP_MS);
-    cluster.setDesiredNodes(0, List.of(nodes.get(0), nodes.get(2), 3));
-    cluster.awaitConvergence();
-    List<SimulatedCluster.HeldMessage> repliesWithRecord =
-        cluster.holdMessages(
-            (sender, receiver, message) ->
-                message instanceof ProbeReply reply && reply.stopRecord() != null);
-    getNode(1).start();
-    cluster.runFor(500);
+    Membership membership = Membership.createInitial(List.of(0, 1, 2, 3));
+    LogSummary stopped = new LogSummary(1, LogPosition.ORIGIN, membership, membership);
+    // The two holders alone can commit the stopped node's removal.
+    LogSummary changed =
+        new LogSummary(
+            1, LogPosition.ORIGIN, membership, Membership.createInitial(List.of(0, 2, 3)));
+    HeldStopRecords records = new HeldStopRecords();
+    StopNotice notice = new StopNotice(7, 9, new StopRecord(7, stopped, List.of(0, 2)));
 
-    assertThat(cluster.getEventCount("raft_stop_record_held")).isPositive();
-    assertThat(repliesWithRecord).isEmpty();
+    assertThat(records.tryHoldRecord(1, notice, 9, stopped)).isTrue();
+    assertThat(records.findRecord(1, 8, changed)).isNull();
   }
 
   @Test
@@ -230,10 +309,16 @@ class CleanStopTest {
     cluster.awaitConvergence();
   }
 
-  /** The holders are then followers, which can lag. */
-  private void dropNoticesToLeader() {
+  /**
+   * Followers get node 1's record, and then only probes, as if they were partitioned in between.
+   */
+  private void separateHolders() {
+    List<Integer> holders = nodes.subList(2, 2 + nodes.size() / 2);
     cluster.setFilter(
-        (sender, receiver, message) -> message instanceof StopNotice && receiver == nodes.get(0));
+        (sender, receiver, message) ->
+            message instanceof StopNotice
+                ? !holders.contains(receiver)
+                : holders.contains(receiver) && !(message instanceof Probe));
   }
 
   private long awaitCommits() {

@@ -150,7 +150,7 @@ final class FaultSchedule {
 
   private void restartNode(SimulatedNode node) {
     if (random.nextInt(3) == 0) {
-      node.stopCleanly(random.nextInt(random.nextBoolean() ? 4 : 60));
+      node.stopCleanly(random.nextInt(random.nextBoolean() ? 4 : 200));
     } else if (random.nextBoolean()) {
       node.kill();
     } else {

@@ -2,6 +2,7 @@ package io.leglock.consensus.raft;
 
 import io.leglock.consensus.Replica;
 import io.leglock.consensus.ResumeResult;
+import io.leglock.consensus.Resumption;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.storage.log.MemoryLog;
@@ -112,7 +113,11 @@ public final class SimulatedNode {
   }
 
   ResumeResult resumeWithout(Set<Integer> deadNodes, boolean acceptsLostLog) {
-    return host.resumeWithout(deadNodes, acceptsLostLog).get(0);
+    return resumeWithout(new Resumption(deadNodes, acceptsLostLog, /* confirmsExit= */ false));
+  }
+
+  ResumeResult resumeWithout(Resumption resumption) {
+    return host.resumeWithout(resumption).get(0);
   }
 
   void kill() {

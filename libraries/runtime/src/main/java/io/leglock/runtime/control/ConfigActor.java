@@ -1,6 +1,7 @@
 package io.leglock.runtime.control;
 
 import io.leglock.client.RequestFailedException;
+import io.leglock.consensus.raft.RaftReplicaHost;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
@@ -87,6 +88,11 @@ public final class ConfigActor implements Actor {
   /** Receives a read of a shard that this node leads. */
   public void onShardRead(ConfigRead read, long nowNs) {
     Objects.requireNonNull(node, "only a coordinator node has shards").onRead(read, nowNs);
+  }
+
+  /** Returns the config log's replicas on a coordinator node. */
+  public RaftReplicaHost getReplicaHost() {
+    return getLog().host;
   }
 
   @Override

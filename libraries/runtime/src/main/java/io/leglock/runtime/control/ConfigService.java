@@ -78,7 +78,7 @@ public final class ConfigService {
 
   /** Returns the config log's replicas of a started node. Only the actor's thread may call them. */
   public RaftReplicaHost getReplicaHost() {
-    return Objects.requireNonNull(startedActor, "the service has not started").getLog().host;
+    return Objects.requireNonNull(startedActor, "the service has not started").getReplicaHost();
   }
 
   /** Passes a lane's {@code read} to the started actor. Any thread may call this. */

@@ -11,8 +11,9 @@ import java.util.Map;
  *
  * @param deadNodes names, such as C0
  * @param acceptsLostLog whether a replica with an empty or damaged log resumes too
+ * @param confirmsExit whether the processes of {@code deadNodes} are known to have ended
  */
-public record ResumeRequest(List<String> deadNodes, boolean acceptsLostLog) {
+public record ResumeRequest(List<String> deadNodes, boolean acceptsLostLog, boolean confirmsExit) {
   public static final String PATH = "/v1/resume";
 
   /**

@@ -41,6 +41,7 @@ public final class CoordinatorProcess extends NodeProcess
 
   private final List<CoordinatorLane> lanes = new ArrayList<>();
   private final Map<Integer, ShardArchive> archives = new TreeMap<>();
+  private @Nullable ConfigActor configActor;
 
   CoordinatorProcess(Cluster cluster, int node) {
     super(cluster, NameFormat.COORDINATOR, node);
@@ -99,6 +100,15 @@ public final class CoordinatorProcess extends NodeProcess
     submitToLanes(CoordinatorLane::beginShutdown);
   }
 
+  /** Ends the replicas' part in Raft, as the server does just before it exits. */
+  public void stopReplicas() {
+    submitToLanes(lane -> lane.getReplicaHost().beginStop());
+    ConfigActor stoppingActor = configActor;
+    if (stoppingActor != null) {
+      submitTask(lanes.size(), nowNs -> stoppingActor.getReplicaHost().beginStop());
+    }
+  }
+
   @Override
   void reloadTopology() {
     submitToLanes(lane -> lane.updateConfiguration(cluster.getTopology(), cluster.getPolicy()));
@@ -137,6 +147,7 @@ public final class CoordinatorProcess extends NodeProcess
             context.metrics(),
             () -> Instant.EPOCH.plusNanos(context.scheduler().getNowNs()),
             getClock().getNowNs());
+    configActor = actor;
     return config.createLoop(address, actor, log::startSync, this);
   }
 
@@ -172,6 +183,7 @@ public final class CoordinatorProcess extends NodeProcess
 
   @Override
   void onStopped() {
+    configActor = null;
     lanes.clear();
     archives.clear();
   }

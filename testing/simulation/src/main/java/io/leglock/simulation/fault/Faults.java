@@ -226,6 +226,13 @@ public final class Faults {
     if (node instanceof CoordinatorProcess coordinator) {
       stoppingNodes.add(node);
       coordinator.beginShutdown();
+      scheduleUnlessHealed(
+          random.nextLong(200 * MILLISECOND_NS),
+          () -> {
+            if (stoppingNodes.contains(node)) {
+              coordinator.stopReplicas();
+            }
+          });
     }
     scheduleUnlessHealed(
         random.nextLong(400 * MILLISECOND_NS), () -> restartNode(node, downtimeNs));

@@ -70,6 +70,35 @@ public final class ScriptedFaults {
     }
   }
 
+  /**
+   * A minority is dead, and another replica stops cleanly and returns on any disk. The shard must
+   * resume without the dead ones.
+   */
+  public void runRestartWithDeadMinority() {
+    List<CoordinatorProcess> replicas = cluster.listReplicas(SHARD);
+    List<CoordinatorProcess> chosen = random.pickElements(replicas, replicas.size() / 2 + 1);
+    CoordinatorProcess stoppingNode = chosen.get(0);
+    stoppingNode.takeBackup();
+    chosen.subList(1, chosen.size()).forEach(faults::crashNode);
+    workload.sendRandomRequests();
+    context.scheduler().runFor(SECOND_NS);
+    stoppingNode.stopReplicas();
+    context.scheduler().runFor(SECOND_NS / 2);
+    if (random.nextBoolean()) {
+      faults.replaceDisk(stoppingNode, /* isEmpty= */ random.nextBoolean());
+    } else {
+      faults.crashNode(stoppingNode);
+    }
+    stoppingNode.startProcess();
+    workload.sendRandomRequests();
+    context.scheduler().runFor(2 * SECOND_NS);
+    ShardStatus status = stoppingNode.findStatus(SHARD).orElseThrow();
+    if (status.waitReason() != null) {
+      throw new Violation(Invariant.RECOVERY, "a clean stop has stalled its shard: " + status);
+    }
+    context.metrics().countEvent("script_restart_with_dead_minority");
+  }
+
   /** Every node loses power at once, under load. */
   public void runFullRestart() {
     context.metrics().countEvent("script_full_restart");
