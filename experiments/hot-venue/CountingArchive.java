@@ -1,12 +1,13 @@
 import io.leglock.protocol.codec.Encodable;
-import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupKey;
+import io.leglock.storage.archive.ArchivePrefix;
 import io.leglock.storage.archive.ArchivedGroup;
 import io.leglock.storage.archive.GroupPage;
 import io.leglock.storage.archive.OutcomeArchive;
 import io.leglock.storage.archive.PartitionScan;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** Stores no group, which suffices because the model repeats no ID and restarts no process. */
@@ -47,8 +48,8 @@ final class CountingArchive implements OutcomeArchive {
   }
 
   @Override
-  public List<Encoded<FinalGroup>> readRecords(long offset, int maxCount) {
-    return List.of();
+  public CompletableFuture<byte[]> readRecords(long offset, int targetBytes) {
+    return CompletableFuture.completedFuture(new byte[0]);
   }
 
   @Override
@@ -57,7 +58,22 @@ final class CountingArchive implements OutcomeArchive {
   }
 
   @Override
-  public void repairRecords(long offset, List<Encoded<FinalGroup>> groups) {}
+  public CompletableFuture<Void> repairRecords(long offset, byte[] records) {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public void skipRecords(ArchivePrefix prefix) {}
+
+  @Override
+  public boolean hasGap() {
+    return false;
+  }
+
+  @Override
+  public long countMissingBytes() {
+    return 0;
+  }
 
   @Override
   public boolean isIntact() {

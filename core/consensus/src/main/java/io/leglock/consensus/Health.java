@@ -11,6 +11,9 @@ public record Health(int delayMicros) {
   /** A replica that should lead only if no other can. */
   public static final Health INELIGIBLE = new Health(1_000_000);
 
+  /** An ineligible replica with an empty log, or with a state that it has yet to copy in full. */
+  public static final Health INCOMPLETE = new Health(1_000_001);
+
   private static final int MARGIN_MICROS = 3_000;
 
   /** Returns whether the difference is worth a handover. Noise and a shared load are not. */

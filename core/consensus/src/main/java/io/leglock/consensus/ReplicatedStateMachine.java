@@ -25,6 +25,21 @@ public interface ReplicatedStateMachine {
    */
   boolean prepareSnapshot(byte[] data, int sourceNode);
 
+  /**
+   * Lets {@link #prepareSnapshot} leave what {@code data} refers to for later, until {@link
+   * #isComplete}. Only a replica with an empty log gets this call: an install discards the log,
+   * whose unapplied entries could be the last copy of what the snapshot refers to.
+   */
+  default void deferSnapshotFiles(byte[] data) {}
+
+  /**
+   * Returns false while storage outside the log lacks a part of the state. The replica then counts
+   * in quorums, but is no target of a transfer, and replaces no voter that is complete and running.
+   */
+  default boolean isComplete() {
+    return true;
+  }
+
   /** Replaces the state, with this node's stored snapshot or with a prepared one. */
   void installSnapshot(byte[] data);
 

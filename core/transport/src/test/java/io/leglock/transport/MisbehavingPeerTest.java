@@ -112,7 +112,7 @@ class MisbehavingPeerTest {
         List.of(
             new ConsensusMessage(0, new byte[1]),
             new Relay(0, false, new Inquiry(0, 1)),
-            new ArchiveRequest(0, 0, 0),
+            new ArchiveRequest(0, 0, 0, 1),
             new Confirm(0, 1),
             new LeaderNotice(0, 1));
     for (Address sender : List.of(CLIENT, V00)) {

@@ -4,8 +4,6 @@ import static io.leglock.storage.archive.OutcomeArchive.NO_DAMAGE;
 
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardStop;
-import io.leglock.protocol.codec.Encoded;
-import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.replica.ArchivePage;
@@ -14,20 +12,20 @@ import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.archive.OutcomeArchive;
 import io.leglock.storage.archive.ShardArchive;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies archived outcomes from other replicas: those that are damaged here, and those that a
- * snapshot covers but this archive lacks. A snapshot is installed only after that, so an archive
- * never has a gap.
+ * Copies archived outcomes from other replicas: those that a snapshot covers but this archive
+ * lacks, and those that are damaged here. The gap of a new replica counts as damage, so it is
+ * filled after the snapshot's install. Any other replica first appends all that it lacks.
  *
  * <p>It always asks for the lowest offset that it needs, and moves to the next source when one
  * lacks that record or is silent. So a record is repaired if any one replica has it intact. A
@@ -35,12 +33,13 @@ import org.jspecify.annotations.Nullable;
  * committed log entry drops a date, and none restores it.
  */
 final class ArchiveTransfer {
-  private static final int PAGE_GROUPS = 2_048;
-
   private static final long REQUEST_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** A source that lacks a recent record may be about to apply it from its log. */
   private static final long LOSS_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A request to a dead follower costs one timeout in each interval. */
+  private static final long FOLLOWER_RETRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
   private static final long DROP_QUERY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
@@ -54,7 +53,15 @@ final class ArchiveTransfer {
   private final ShardArchive archive;
   private final NavigableSet<Integer> sourceNodes = new TreeSet<>();
   private final Set<Integer> nodesWithoutRecord = new TreeSet<>();
+  private final PageSizer pageSizer = new PageSizer();
   private int sourceNode = -1;
+  private int leaderNode = -1;
+  private int lastTriedFollower = -1;
+  private long nextFollowerRetryNs = Long.MIN_VALUE;
+
+  /** The write of the last page over damaged records. The next request waits for its sync. */
+  private @Nullable CompletableFuture<Void> repair;
+
   private Map<Integer, Long> targetSizes = Map.of();
   private @Nullable Location requested;
   private boolean isWaitingForDisk;
@@ -68,7 +75,9 @@ final class ArchiveTransfer {
     this.archive = archive;
   }
 
-  void setSourceNodes(Collection<Integer> desiredNodes, Collection<Integer> votingNodes) {
+  void setSourceNodes(
+      Collection<Integer> desiredNodes, Collection<Integer> votingNodes, int leaderNode) {
+    this.leaderNode = leaderNode;
     sourceNodes.clear();
     sourceNodes.addAll(desiredNodes);
     sourceNodes.addAll(votingNodes);
@@ -87,7 +96,9 @@ final class ArchiveTransfer {
     if (archive.findIncompleteEpochDay(targetSizes) == null) {
       archive.flush();
     } else if (!isActive()) {
+      // Only the leader is sure to have the newest records, and most such transfers are short.
       sourceNode = preferredNode;
+      nextFollowerRetryNs = lane.nowNs + FOLLOWER_RETRY_INTERVAL_NS;
       requestPageIfDue();
     }
     return false;
@@ -98,35 +109,37 @@ final class ArchiveTransfer {
     return requested != null;
   }
 
+  /** Requests the next page as soon as the last one is written. */
+  void poll() {
+    if (repair != null) {
+      requestPageIfDue();
+    }
+  }
+
   void requestPageIfDue() {
+    if (repair != null) {
+      if (!repair.isDone()) {
+        return;
+      }
+      repair = null;
+      pageSizer.addRound(lane.nowNs - firstRequestNs);
+      requested = null;
+    }
     Location needed = findNeededRecord();
     if (!Objects.equals(needed, requested)) {
       requested = needed;
       firstRequestNs = lane.nowNs;
       nodesWithoutRecord.clear();
-      sendRequest(sourceNode >= 0 ? sourceNode : findNextSource());
+      sendRequest(selectSource());
     } else if (isActive() && lane.nowNs >= requestDeadlineNs) {
-      sendRequest(findNextSource());
+      sendRequest(findNextSource(sourceNode));
     }
-  }
-
-  void onRequest(Address sender, ArchiveRequest request) {
-    // Not decoded, because this runs on the thread of a leader that has groups waiting.
-    OutcomeArchive partition = archive.findPartition(request.epochDay());
-    List<Encoded<FinalGroup>> groups =
-        partition == null || request.offset() == DROP_QUERY_OFFSET
-            ? List.of()
-            : partition.readRecords(request.offset(), PAGE_GROUPS);
-    boolean isDropped = archive.isDropped(request.epochDay());
-    lane.getNetwork()
-        .send(
-            sender,
-            new ArchivePage(shard, request.epochDay(), request.offset(), isDropped, groups));
   }
 
   void onPage(Address sender, ArchivePage page) {
     Location location = new Location(page.epochDay(), page.offset());
-    boolean isNeeded = location.equals(requested) && location.equals(findNeededRecord());
+    boolean isNeeded =
+        repair == null && location.equals(requested) && location.equals(findNeededRecord());
     if (page.isDropped() && (isNeeded || (page.offset() == DROP_QUERY_OFFSET && isActive()))) {
       lane.getMetrics().countEvent("archive_drop_received");
       archive.dropPartition(page.epochDay());
@@ -136,7 +149,7 @@ final class ArchiveTransfer {
     if (!isNeeded) {
       return;
     }
-    if (page.groups().isEmpty()) {
+    if (page.records().length == 0) {
       nodesWithoutRecord.add(sender.index());
       return;
     }
@@ -144,15 +157,14 @@ final class ArchiveTransfer {
     nodesWithoutRecord.remove(sourceNode);
     OutcomeArchive partition = archive.getOrCreatePartition(page.epochDay());
     if (page.offset() < partition.getEndOffset()) {
-      lane.getMetrics().countEvent("archive_page_repaired");
-      partition.repairRecords(page.offset(), page.groups());
+      lane.getMetrics()
+          .countEvent(partition.hasGap() ? "archive_gap_page_received" : "archive_page_repaired");
+      repair = archive.notifyOnCompletion(partition.repairRecords(page.offset(), page.records()));
       return;
     }
     lane.getMetrics().countEvent("archive_page_received");
-    for (Encoded<FinalGroup> group : page.groups()) {
-      archive.appendIfAbsent(
-          FinalGroup.decodeId(group.createDecoder()), partition.getSize(), group::copyTo);
-    }
+    archive.appendRecords(page.epochDay(), page.records());
+    pageSizer.addRound(lane.nowNs - firstRequestNs);
     if (archive.findIncompleteEpochDay(targetSizes) == null) {
       archive.flush();
     } else if (partition.getSize() >= targetSizes.getOrDefault(page.epochDay(), 0L)) {
@@ -185,9 +197,23 @@ final class ArchiveTransfer {
     if (isWaitingForDisk) {
       return "cannot fetch outcomes, because its disk is nearly full or slow; if this lasts, free space or drop a trade date";
     }
+    if (archive.hasGap()) {
+      long totalBytes = archive.countBytes();
+      return "has %d of the %d MiB of its archive, and copies or indexes the rest; until then it votes but does not serve, and the shard has one complete copy fewer%s"
+          .formatted(
+              (totalBytes - archive.countMissingBytes()) >> 20,
+              totalBytes >> 20,
+              isActive() && lane.nowNs - firstRequestNs >= LOSS_TIMEOUT_NS
+                  ? "; " + describeFetch()
+                  : "");
+    }
     if (!isActive()) {
       return "rebuilding the index of its archive; no action is needed";
     }
+    return describeFetch();
+  }
+
+  private String describeFetch() {
     return "fetching %s, which is damaged or missing, from one of %s; start or reconnect those that are down"
         .formatted(
             describeRecord(),
@@ -203,39 +229,52 @@ final class ArchiveTransfer {
   }
 
   private @Nullable Location findNeededRecord() {
+    Integer epochDay = archive.findIncompleteEpochDay(targetSizes);
     Integer damagedDay = archive.findDamagedEpochDay();
-    if (damagedDay != null) {
-      // The writer thread may have just finished the repair.
+    // A gap can take an hour, for which the install of a snapshot must not wait.
+    if (damagedDay != null && (epochDay == null || !archive.hasGap())) {
+      // The copier thread may have just finished the repair.
       long offset = archive.getOrCreatePartition(damagedDay).getDamagedOffset();
       if (offset != NO_DAMAGE) {
         return new Location(damagedDay, offset);
       }
     }
-    Integer epochDay = archive.findIncompleteEpochDay(targetSizes);
     return epochDay == null
         ? null
         : new Location(epochDay, archive.getOrCreatePartition(epochDay).getEndOffset());
   }
 
-  private int findNextSource() {
+  /** Keeps the source of the last page, but leaves the leader's lane to the trading if it can. */
+  private int selectSource() {
+    if (sourceNode >= 0 && (sourceNode != leaderNode || lane.nowNs < nextFollowerRetryNs)) {
+      return sourceNode;
+    }
+    nextFollowerRetryNs = lane.nowNs + FOLLOWER_RETRY_INTERVAL_NS;
+    int node = findNextSource(lastTriedFollower);
+    lastTriedFollower = node == leaderNode ? findNextSource(node) : node;
+    return lastTriedFollower;
+  }
+
+  private int findNextSource(int node) {
     return sourceNodes.isEmpty()
         ? sourceNode
-        : Objects.requireNonNullElse(sourceNodes.higher(sourceNode), sourceNodes.first());
+        : Objects.requireNonNullElse(sourceNodes.higher(node), sourceNodes.first());
   }
 
   private void sendRequest(int node) {
     sourceNode = node;
     requestDeadlineNs = lane.nowNs + REQUEST_TIMEOUT_NS;
-    isWaitingForDisk =
-        requested != null
-            && requested.offset()
-                >= archive.getOrCreatePartition(requested.epochDay()).getEndOffset()
-            && archive.isBacklogged();
+    isWaitingForDisk = requested != null && needsSpace(requested) && archive.isBacklogged();
     if (isWaitingForDisk) {
       queryDropsIfDue();
     } else if (requested != null && node >= 0) {
       sendRequest(node, requested.epochDay(), requested.offset());
     }
+  }
+
+  private boolean needsSpace(Location location) {
+    OutcomeArchive partition = archive.getOrCreatePartition(location.epochDay());
+    return partition.hasGap() || location.offset() >= partition.getEndOffset();
   }
 
   /** A drop frees space, but this replica applies none from the log until the transfer ends. */
@@ -256,6 +295,6 @@ final class ArchiveTransfer {
     lane.getNetwork()
         .send(
             lane.topology.getReplicaAddress(shard, node),
-            new ArchiveRequest(shard, epochDay, offset));
+            new ArchiveRequest(shard, epochDay, offset, pageSizer.getTargetBytes()));
   }
 }

@@ -19,6 +19,7 @@ import io.leglock.storage.archive.ShardArchive;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -52,6 +53,7 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
   private final ShardArchive archive;
   final ShardState state;
   final ArchiveTransfer archiveTransfer;
+  final ArchiveSource archiveSource;
 
   private final OverdueGroups overdueGroups;
   private final VenueClosures venueClosures;
@@ -87,6 +89,7 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
     this.archive = archive;
     this.state = new ShardState(archive, lane.getRingSize(), lane.getMetrics());
     this.archiveTransfer = new ArchiveTransfer(index, lane, archive);
+    this.archiveSource = new ArchiveSource(lane, archive);
     this.overdueGroups = new OverdueGroups(index, lane, state);
     this.venueClosures = new VenueClosures(lane, state);
     this.outcomeOutbox = new OutcomeOutbox(lane, archive);
@@ -118,6 +121,17 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
     return lane.nowNs + OPENING_STEP_NS;
   }
 
+  /** Continues the copies from and to other replicas, and hands over if the archive has a gap. */
+  void pollTransfers() {
+    archiveSource.sendPages();
+    archiveTransfer.poll();
+    if (leader == null && leadership == Leadership.LEADING && replica != null && archive.hasGap()) {
+      // The first call with a complete, caught-up voter starts the transfer.
+      lane.topology.shards().get(index).nodes().forEach(replica::transferLeadership);
+      new TreeSet<>(host.listKnownVoters(index)).forEach(replica::transferLeadership);
+    }
+  }
+
   /** Returns null while this replica opens. */
   @Nullable Replica getReplica() {
     return replica;
@@ -131,8 +145,9 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
     return leadership;
   }
 
+  /** Returns whether this replica may answer from its archive. */
   boolean isCaughtUp() {
-    return caughtUp;
+    return caughtUp && !archive.hasGap();
   }
 
   /** Returns whether a venue may get outcomes from the applied state, with no leader. */
@@ -213,7 +228,9 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
       archive.markJoined();
     }
     archiveTransfer.setSourceNodes(
-        lane.topology.shards().get(index).nodes(), host.listKnownVoters(index));
+        lane.topology.shards().get(index).nodes(),
+        host.listKnownVoters(index),
+        getRemoteLeaderNode());
     archiveTransfer.requestPageIfDue();
     localStop = status.stop() != null ? status.stop() : archiveTransfer.findStop();
     if (hasDivergedArchive()) {
@@ -300,7 +317,9 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
     }
     if (leader != null) {
       leader.runMaintenance();
-    } else if (leadership == Leadership.LEADING && (stop == null || !isIntact)) {
+    } else if (leadership == Leadership.LEADING
+        && (stop == null || !isIntact)
+        && !archive.hasGap()) {
       // A term has at most one ShardLeader, so after damage or a stop only a new term can serve.
       openReplica.resignLeadership();
     }
@@ -328,6 +347,16 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
   @Override
   public boolean prepareSnapshot(byte[] data, int sourceNode) {
     return archiveTransfer.fetchOutcomes(SnapshotCodec.readPartitionSizes(data), sourceNode);
+  }
+
+  @Override
+  public void deferSnapshotFiles(byte[] data) {
+    archive.skipRecords(SnapshotCodec.readPartitionEnds(data));
+  }
+
+  @Override
+  public boolean isComplete() {
+    return archive.isIntact();
   }
 
   @Override
@@ -375,11 +404,13 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
   /**
    * A damaged replica leads briefly, without serving, if no other has the record. Its log may be
    * the only one that can win, and the others archive the record only once they learn of its
-   * commit.
+   * commit. One with a gap campaigns last, and leads without serving until a complete replica has
+   * its log.
    */
   @Override
   public boolean canLead() {
     return archive.isIntact()
+        || archive.hasGap()
         || (archiveTransfer.isRecordUnavailable() && lane.nowNs >= nextDamagedTermNs);
   }
 

@@ -213,7 +213,7 @@ final class ShardReplica {
     } else if (message instanceof RatePermitReply reply && leader != null) {
       leader.onRatePermitReply(reply);
     } else if (message instanceof ArchiveRequest request) {
-      lifecycle.archiveTransfer.onRequest(sender, request);
+      lifecycle.archiveSource.onRequest(sender, request);
     } else if (message instanceof ArchivePage page) {
       lifecycle.archiveTransfer.onPage(sender, page);
     }
@@ -270,6 +270,7 @@ final class ShardReplica {
   }
 
   long poll() {
+    lifecycle.pollTransfers();
     if (lifecycle.getReplica() == null) {
       return lifecycle.pollOpening();
     }

@@ -77,8 +77,9 @@ class LargeOutcomeTest {
     Address peer = Address.ofCoordinator(1, 0);
     long firstOffset =
         ArchiveStore.createInMemory().openArchive(0).findPartition(TradeDates.NONE).getEndOffset();
-    script.shard.onNodeMessage(peer, new ArchiveRequest(0, TradeDates.NONE, firstOffset));
-    assertThat(takePage(peer, ArchivePage.class).groups()).isNotEmpty();
+    script.shard.onNodeMessage(
+        peer, new ArchiveRequest(0, TradeDates.NONE, firstOffset, 256 << 10));
+    assertThat(takePage(peer, ArchivePage.class).records()).isNotEmpty();
   }
 
   @Test

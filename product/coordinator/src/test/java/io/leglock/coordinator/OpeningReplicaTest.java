@@ -53,7 +53,7 @@ class OpeningReplicaTest {
         if (request != null) {
           lane.onMessage(
               Address.ofCoordinator(node, 0),
-              new ArchivePage(0, request.epochDay(), request.offset(), false, List.of()),
+              new ArchivePage(0, request.epochDay(), request.offset(), false, new byte[0]),
               nowNs);
         }
       }

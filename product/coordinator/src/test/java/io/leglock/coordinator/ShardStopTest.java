@@ -74,7 +74,7 @@ class ShardStopTest {
     for (int node : List.of(1, 2)) {
       damaged.shard.onNodeMessage(
           Address.ofCoordinator(node, 0),
-          new ArchivePage(0, TradeDates.NONE, offset, false, List.of()));
+          new ArchivePage(0, TradeDates.NONE, offset, false, new byte[0]));
     }
     assertThat(damaged.shard.lifecycle.canLead()).isTrue();
 

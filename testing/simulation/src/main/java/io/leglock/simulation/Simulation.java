@@ -128,7 +128,7 @@ public final class Simulation {
   }
 
   private void runScript() {
-    if (context.random().nextBoolean(0.25)) {
+    if (context.random().nextBoolean(0.32)) {
       ScriptedFaults scripts = new ScriptedFaults(cluster, workload, faults, liveness);
       List<Runnable> choices =
           List.of(
@@ -136,6 +136,7 @@ public final class Simulation {
               scripts::runFullRestart,
               scripts::runRestartWithDeadMinority,
               scripts::runNodeReplacement,
+              scripts::runFailureDuringCopy,
               scripts::runScatteredDamage);
       context.random().pickElement(choices).run();
       liveness.awaitReadyCluster();

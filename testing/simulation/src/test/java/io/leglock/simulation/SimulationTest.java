@@ -18,6 +18,7 @@ class SimulationTest {
       damage_groups_bit_flip damage_groups_deletion damage_groups_old_copy damage_groups_truncation
       damage_log_bit_flip damage_log_deletion damage_log_truncation damage_log_zeroed_range
       damage_run_bit_flip damage_run_deletion raft_log_lost script_scattered_damage
+      archive_gap_page_received script_failure_during_copy
       archive_page_received ballot_chose_abort ballot_chose_commit ballot_preempted
       ballot_retransmitted ballot_without_lock commit_decision_inherited commit_decision_overruled
       commit_resent commit_without_fills confirm_after_restart confirm_fenced confirm_without_lock

@@ -90,6 +90,9 @@ final class Applier {
 
   /** Replaces the state and the log with {@code image}, or returns false if it is not prepared. */
   boolean tryInstallSnapshot(SnapshotImage image, int sourceNode) {
+    if (entries.getLastPosition().equals(LogPosition.ORIGIN)) {
+      machine.deferSnapshotFiles(image.data());
+    }
     if (!machine.prepareSnapshot(image.data(), sourceNode)) {
       return false;
     }

@@ -53,7 +53,7 @@ final class FollowerLink {
 
   private long contactTick;
   private long lastAppendNs;
-  private Health health = Health.INELIGIBLE;
+  private Health health = Health.INCOMPLETE;
   private boolean isConnected;
   private boolean isStreaming;
   private boolean hasAcceptedSinceTick;
@@ -105,7 +105,12 @@ final class FollowerLink {
   }
 
   Health getHealth() {
-    return isResponsive() ? health : Health.INELIGIBLE;
+    return isResponsive() && isComplete() ? health : Health.INELIGIBLE;
+  }
+
+  /** Returns whether the follower had the whole state when it last replied. */
+  boolean isComplete() {
+    return !health.equals(Health.INCOMPLETE);
   }
 
   void setHealth(Health health) {

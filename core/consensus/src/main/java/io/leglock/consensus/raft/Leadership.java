@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class Leadership {
   private static final int MAX_UNCOMMITTED_COUNT = 1024;
   private static final int STEP_DOWN_MARGIN_TICKS = 2;
+
+  /** 5 s, which outlasts a restart. */
+  private static final int DEAD_VOTER_TICKS = 200;
+
   private static final long TRANSFER_TIMEOUT_NS = 200_000_000;
   private static final long REQUIRED_TRANSFER_TIMEOUT_NS = 2_000_000_000;
 
@@ -112,6 +116,7 @@ final class Leadership {
         && node != context.getNode()
         && !core.isChangingMembership()
         && core.isVoter(node)
+        && isComplete(node)
         && isReady(node);
   }
 
@@ -223,6 +228,8 @@ final class Leadership {
             context.getNode(),
             this::isKeepingUp,
             node -> core.getMatchIndex(node) >= current.index(),
+            this::isComplete,
+            this::isDead,
             entries.getLastIndex() + 1);
     if (next != null) {
       context.metrics().countEvent("raft_membership_step");
@@ -245,6 +252,16 @@ final class Leadership {
   private boolean isKeepingUp(int node) {
     FollowerLink link = findLink(node);
     return isReady(node) || (link != null && link.isResponsive() && link.hasBoundedLag());
+  }
+
+  private boolean isComplete(int node) {
+    FollowerLink link = findLink(node);
+    return link == null ? health.isComplete() : link.isComplete();
+  }
+
+  private boolean isDead(int node) {
+    FollowerLink link = findLink(node);
+    return link != null && link.getSilentTicks() >= DEAD_VOTER_TICKS;
   }
 
   private boolean isAnnounced() {

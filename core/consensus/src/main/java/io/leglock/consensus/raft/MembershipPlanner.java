@@ -16,8 +16,13 @@ final class MembershipPlanner {
    * that every desired voter knows of. Otherwise a voter that missed the move, an old disk and the
    * erased former voter could restart the earlier membership. The leader never removes itself.
    *
+   * <p>A removed voter may be erased. So it stays until a majority of the others is complete, and
+   * unless it is dead, until every desired voter is.
+   *
    * @param isReady tests whether a member is responsive and caught up
    * @param storesCurrent tests whether a member has synced the entry of {@code current}
+   * @param isComplete tests whether a member has copied all that its snapshot refers to
+   * @param isDead tests whether a member has been silent for several seconds
    */
   static @Nullable Membership planStep(
       Membership current,
@@ -25,6 +30,8 @@ final class MembershipPlanner {
       int leaderNode,
       IntPredicate isReady,
       IntPredicate storesCurrent,
+      IntPredicate isComplete,
+      IntPredicate isDead,
       long index) {
     List<Integer> voters = current.voters();
     List<Integer> learners = current.learners();
@@ -44,7 +51,11 @@ final class MembershipPlanner {
               index, voters.stream().filter(voter -> !voter.equals(undesired)).toList(), learners);
       boolean isReplacementKnown =
           voters.stream().filter(desiredNodes::contains).allMatch(storesCurrent::test);
-      return isReplacementKnown && smaller.hasMajority(isReady) ? smaller : null;
+      boolean keepsCopies =
+          smaller.hasMajority(isComplete)
+              && (isDead.test(undesired)
+                  || voters.stream().filter(desiredNodes::contains).allMatch(isComplete::test));
+      return isReplacementKnown && keepsCopies && smaller.hasMajority(isReady) ? smaller : null;
     }
     if (!learners.isEmpty()) {
       return isReady.test(learners.get(0))

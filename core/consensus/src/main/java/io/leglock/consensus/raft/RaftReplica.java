@@ -153,7 +153,7 @@ final class RaftReplica implements Replica {
   @Override
   public Health getHealth(int node) {
     if (node == context.getNode()) {
-      return health.getReportedHealth();
+      return health.isComplete() ? health.getReportedHealth() : Health.INELIGIBLE;
     }
     FollowerLink link = findLink(node);
     return link == null ? Health.INELIGIBLE : link.getHealth();
@@ -328,6 +328,7 @@ final class RaftReplica implements Replica {
     if (isSilent()) {
       return;
     }
+    updateCompleteness();
     Leadership current = getLeadership();
     long appliedIndex = applier.getAppliedIndex();
     long unneededIndex = current == null ? appliedIndex : current.findUnneededIndex();
@@ -388,6 +389,12 @@ final class RaftReplica implements Replica {
 
   boolean tryFinishCheckpoint() {
     return isStopped || applier.tryFinishCheckpoint();
+  }
+
+  /** An empty replica is incomplete, so no report from before an install can hide its gap. */
+  private void updateCompleteness() {
+    health.setComplete(
+        !entries.getLastPosition().equals(LogPosition.ORIGIN) && machine.isComplete());
   }
 
   private boolean isSilent() {
@@ -533,6 +540,7 @@ final class RaftReplica implements Replica {
     } else if (applier.tryInstallSnapshot(transfer.image(), leaderNode)) {
       incomingSnapshot = null;
       core.onSnapshotInstalled(transfer.image());
+      updateCompleteness();
       context.metrics().countEvent("raft_snapshot_installed");
     }
   }

@@ -15,6 +15,7 @@ final class ReplicaHealth {
   private final HoldTimer holdTimer = new HoldTimer();
   private Health heldHealth = Health.BEST;
   private boolean isEligible = true;
+  private boolean isComplete;
 
   ReplicaHealth(ConsensusContext context) {
     this.context = context;
@@ -28,7 +29,18 @@ final class ReplicaHealth {
     return isEligible;
   }
 
+  void setComplete(boolean isComplete) {
+    this.isComplete = isComplete;
+  }
+
+  boolean isComplete() {
+    return isComplete;
+  }
+
   Health getReportedHealth() {
+    if (!isComplete) {
+      return Health.INCOMPLETE;
+    }
     if (!isEligible) {
       return Health.INELIGIBLE;
     }

@@ -24,6 +24,8 @@ final class CheckedMachine implements ReplicatedStateMachine {
   boolean hasCurrentPlacement = true;
   boolean performsHandover;
   boolean canInstallSnapshot = true;
+  boolean isComplete = true;
+  boolean hasDeferredFiles;
 
   /** {@code durableCounts} models the files that a snapshot refers to, by shard. */
   CheckedMachine(SimulatedCluster cluster, int shard, int[] durableCounts) {
@@ -99,6 +101,17 @@ final class CheckedMachine implements ReplicatedStateMachine {
       preparedNs = cluster.getNowNs() + cluster.drawDelayNs(300);
     }
     return canInstallSnapshot && syncFiles(count, preparedNs);
+  }
+
+  @Override
+  public void deferSnapshotFiles(byte[] data) {
+    assertThat(appliedCount).as("entries applied by a replica that defers the files").isZero();
+    hasDeferredFiles = true;
+  }
+
+  @Override
+  public boolean isComplete() {
+    return isComplete;
   }
 
   @Override

@@ -152,11 +152,71 @@ class MembershipChangeTest {
   }
 
   @Test
+  void runningVoterStaysUntilItsReplacementIsComplete() {
+    List<Integer> nodes = cluster.listNodesLeaderFirst();
+    CheckedMachine machine = addIncompleteNode(List.of(nodes.get(0), nodes.get(1), 3), 3);
+    cluster.runFor(8_000);
+
+    assertThat(cluster.getStatus(3).votingNodes()).containsExactlyInAnyOrder(0, 1, 2, 3);
+    assertThat(cluster.getNode(nodes.get(0)).getMember(0).replica().canTransferLeadership(3))
+        .isFalse();
+    machine.isComplete = true;
+    moveShard(List.of(nodes.get(0), nodes.get(1), 3));
+  }
+
+  @Test
+  void deadVoterStaysOnlyWhileAMajorityOfTheOthersIsIncomplete() {
+    List<Integer> nodes = cluster.listNodesLeaderFirst();
+    int leader = nodes.get(0);
+    cluster.getNode(nodes.get(2)).kill();
+    CheckedMachine machine = addIncompleteNode(List.of(leader, nodes.get(1), 3), 3);
+    cluster.runFor(8_000);
+    assertThat(cluster.getStatus(3).votingNodes())
+        .containsExactlyInAnyOrder(leader, nodes.get(1), 3);
+
+    cluster.getNode(nodes.get(1)).kill();
+    addIncompleteNode(List.of(leader, 3, 4), 4);
+    cluster.runFor(8_000);
+    assertThat(cluster.getStatus(3).votingNodes())
+        .containsExactlyInAnyOrder(leader, nodes.get(1), 3, 4);
+
+    machine.isComplete = true;
+    moveShard(List.of(leader, 3, 4));
+  }
+
+  @Test
+  void onlyAReplicaWithAnEmptyLogDefersTheFilesOfASnapshot() {
+    List<Integer> nodes = cluster.listNodesLeaderFirst();
+    SimulatedNode follower = cluster.getNode(nodes.get(2));
+    for (boolean isErased : List.of(false, true)) {
+      long installCount = cluster.getEventCount("raft_snapshot_installed");
+      follower.kill();
+      cluster.runFor(5_000);
+      if (isErased) {
+        follower.eraseDisk();
+      }
+      follower.start();
+      cluster.awaitConvergence();
+
+      assertThat(cluster.getEventCount("raft_snapshot_installed")).isGreaterThan(installCount);
+      assertThat(follower.getMember(0).machine().hasDeferredFiles).isEqualTo(isErased);
+    }
+  }
+
+  @Test
   void rejectsDuplicateDesiredNodes() {
     Replica replica = cluster.getNode(0).getMember(0).replica();
 
     assertThatThrownBy(() -> replica.setDesiredNodes(List.of(1, 1)))
         .hasMessageContaining("nodes [1, 1] of shard 0");
+  }
+
+  private CheckedMachine addIncompleteNode(List<Integer> desiredNodes, int node) {
+    cluster.setDesiredNodes(0, desiredNodes);
+    cluster.runUntil("the new replica opens", () -> !cluster.getNode(node).getMembers().isEmpty());
+    CheckedMachine machine = cluster.getNode(node).getMember(0).machine();
+    machine.isComplete = false;
+    return machine;
   }
 
   private void moveShard(List<Integer> nodes) {

@@ -3,6 +3,6 @@ package io.leglock.storage.archive;
 /**
  * The first {@code groupCount} groups of an archive, which end at {@code endOffset} in its file.
  */
-record ArchivePrefix(long groupCount, long endOffset) {
+public record ArchivePrefix(long groupCount, long endOffset) {
   static final ArchivePrefix EMPTY = new ArchivePrefix(0, GroupFile.DATA_OFFSET);
 }

@@ -51,6 +51,9 @@ public final class ArchiveStore implements AutoCloseable {
    */
   private static final int WRITER_COUNT = 8;
 
+  /** Bounds the cores, and the writes in the disk's queue, that copies take from the trading. */
+  private static final int COPIER_COUNT = 4;
+
   static final String GROUP_FILE_SUFFIX = ".groups";
   static final String DROP_MARKER_SUFFIX = ".dropped";
   static final String JOINED_MARKER_SUFFIX = ".joined";
@@ -70,6 +73,7 @@ public final class ArchiveStore implements AutoCloseable {
   final Set<String> busyPartitions = ConcurrentHashMap.newKeySet();
 
   private final List<ArchiveWorker> writers;
+  private final List<ArchiveWorker> copiers;
   private final LockedDirectory directory;
   private final FileLabel clusterLabel;
   private final ArchiveSettings settings;
@@ -94,6 +98,10 @@ public final class ArchiveStore implements AutoCloseable {
         IntStream.range(0, WRITER_COUNT)
             .mapToObj(index -> createWorker("archive-writer-" + index))
             .toList();
+    copiers =
+        IntStream.range(0, COPIER_COUNT)
+            .mapToObj(index -> createWorker("archive-copier-" + index))
+            .toList();
     indexer = createWorker("archive-indexer");
     merger = createWorker("archive-merger");
     reader = settings.executorFactory().apply("archive-reader");
@@ -101,7 +109,7 @@ public final class ArchiveStore implements AutoCloseable {
     writers.get(0).repeatSteps(this::tryAdvanceRestores, MergeScheduler.STEP_DELAY_NS);
     merger.repeatSteps(mergeScheduler::tryAdvanceMerge, MergeScheduler.STEP_DELAY_NS);
     merger.repeatSteps(
-        () -> tryAdvanceAny(archive -> archive.rebuilder::tryAdvance),
+        () -> tryAdvanceAny(archive -> archive.repair::tryDiscardDamagedRun),
         MergeScheduler.STEP_DELAY_NS);
     merger.repeatSteps(this::tryAdvanceScrub, Scrubber.STEP_DELAY_NS);
   }
@@ -157,7 +165,7 @@ public final class ArchiveStore implements AutoCloseable {
               settings.random(),
               fileCache);
       try {
-        FileArchive archive = new FileArchive(name, file, this, getWriter(shard));
+        FileArchive archive = new FileArchive(name, file, this, shard);
         openArchives.put(name, archive);
         return archive;
       } catch (IOException | RuntimeException e) {
@@ -203,10 +211,20 @@ public final class ArchiveStore implements AutoCloseable {
     return writers.get(shard % WRITER_COUNT);
   }
 
+  /** Returns the worker of the {@link PartitionRepair}s of {@code shard}. */
+  ArchiveWorker getCopier(int shard) {
+    return copiers.get(shard % COPIER_COUNT);
+  }
+
+  RecordFormat getRecordFormat(int shard, int epochDay) {
+    return RecordFormat.of(clusterLabel.resolve(formatPartitionName(shard, epochDay)));
+  }
+
   /** Closes the open archives too, so their owners must have stopped. */
   @Override
   public synchronized void close() {
-    Closeable writerCloser = () -> writers.forEach(ArchiveWorker::close);
+    Closeable writerCloser =
+        () -> Stream.concat(writers.stream(), copiers.stream()).forEach(ArchiveWorker::close);
     try (directory;
         mergeScheduler;
         merger;
@@ -380,7 +398,7 @@ public final class ArchiveStore implements AutoCloseable {
     }
   }
 
-  /** No step of the archive's scrubber or rebuilder runs after this call. */
+  /** The merge thread runs no step for the archive after this call. */
   void onArchiveClosing(String name) {
     synchronized (mergeScheduler) {
       openArchives.remove(name);

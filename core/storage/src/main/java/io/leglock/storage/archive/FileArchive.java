@@ -2,17 +2,16 @@ package io.leglock.storage.archive;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
-import io.leglock.protocol.codec.Encoded;
-import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupKey;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +26,7 @@ final class FileArchive implements OutcomeArchive {
   private static final int FIRST_BATCH_KEY_COUNT = 20_000;
 
   final Scrubber scrubber;
-  final RunRebuilder rebuilder;
+  final PartitionRepair repair;
   final GroupFile file;
 
   private final String name;
@@ -35,7 +34,6 @@ final class FileArchive implements OutcomeArchive {
   private final ArchiveWorker writer;
   private final RunSet runs;
   private final ShardIndex index;
-  private final AtomicBoolean isRepairQueued = new AtomicBoolean();
   private ArchivePrefix recovered;
 
   /** Null until the opening is complete. */
@@ -49,9 +47,8 @@ final class FileArchive implements OutcomeArchive {
   private boolean isBusy;
   private boolean isClosed;
 
-  FileArchive(String name, GroupFile file, ArchiveStore store, ArchiveWorker writer)
-      throws IOException {
-    this.writer = writer;
+  FileArchive(String name, GroupFile file, ArchiveStore store, int shard) throws IOException {
+    writer = store.getWriter(shard);
     this.name = name;
     this.file = file;
     this.store = store;
@@ -63,7 +60,7 @@ final class FileArchive implements OutcomeArchive {
             store.fileCache);
     index = new ShardIndex(runs, file.getKeyMultiplier());
     scrubber = new Scrubber(file, runs);
-    rebuilder = new RunRebuilder(store, file, runs, index);
+    repair = new PartitionRepair(store, store.getCopier(shard), file, runs, index);
     recovered = runs.getPrefix();
     hasJoinedMarker = store.getJoinedMarker(name).exists();
     store.mergeScheduler.addRunSet(runs);
@@ -224,26 +221,12 @@ final class FileArchive implements OutcomeArchive {
   }
 
   @Override
-  public List<Encoded<FinalGroup>> readRecords(long offset, int maxCount) {
+  public CompletableFuture<byte[]> readRecords(long offset, int targetBytes) {
     requireUsable();
-    RecordCursor cursor =
-        appender == null
-            ? file.openCursor(offset)
-            : new RecordCursor(file.format, appender, offset, RecordCursor.SCAN_BUFFER_BYTES);
-    List<Encoded<FinalGroup>> groups = new ArrayList<>();
-    try {
-      while (!GroupPage.isFull(groups.size(), maxCount, cursor.getOffset() - offset)
-          && cursor.getOffset() < getEndOffset()) {
-        Decoder payload = file.readExpectedPayload(cursor);
-        if (payload == null) {
-          break;
-        }
-        groups.add(Encoded.copyRemaining(payload));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return groups;
+    RecordCursor.ByteSource source = appender == null ? file::readBytes : appender.shareRecords();
+    return repair.readRecords(
+        new RecordCursor(file.format, source, offset, RecordCursor.SCAN_BUFFER_BYTES),
+        Math.min(getEndOffset(), offset + targetBytes));
   }
 
   @Override
@@ -252,28 +235,38 @@ final class FileArchive implements OutcomeArchive {
   }
 
   @Override
-  public void repairRecords(long offset, List<Encoded<FinalGroup>> groups) {
+  public CompletableFuture<Void> repairRecords(long offset, byte[] records) {
     requireUsable();
     // The source may be ahead of this replica, whose later records only the appender may write.
-    long endOffset = appender == null ? file.getSyncedBytes() : appender.getWrittenOffset();
-    Encoder records = new Encoder();
-    Encoder payload = new Encoder();
-    for (int next = 0; next < groups.size() && offset + records.getLength() < endOffset; next++) {
-      file.format.encodeRecord(groups.get(next).copyTo(payload.clear()), records);
-    }
-    if (!isRepairQueued.getAndSet(true)) {
-      writer.submitTask(
-          () -> {
-            store.faults.applyToWrite();
-            isRepairQueued.set(false);
-            file.repairRange(offset, records.toByteArray());
-          });
-    }
+    // Only the header shows that the file has been extended over a gap.
+    long endOffset =
+        appender == null || hasGap() ? file.getSyncedBytes() : appender.getWrittenOffset();
+    int byteCount = (int) Math.max(0, Math.min(records.length, endOffset - offset));
+    return repair.writeRecords(
+        offset, byteCount == records.length ? records : Arrays.copyOf(records, byteCount));
+  }
+
+  @Override
+  public void skipRecords(ArchivePrefix prefix) {
+    requireUsable();
+    runs.addGap(prefix);
+    getAppender().skipRecords(prefix, () -> runs.storeGap(prefix));
+  }
+
+  @Override
+  public boolean hasGap() {
+    return runs.hasGap();
+  }
+
+  @Override
+  public long countMissingBytes() {
+    return repair.countMissingBytes();
   }
 
   @Override
   public boolean isIntact() {
-    return getDamagedOffset() == NO_DAMAGE && runs.findDamagedRun() == null;
+    // A damaged run becomes a gap, so the gap is tested last.
+    return getDamagedOffset() == NO_DAMAGE && runs.findDamagedRun() == null && !hasGap();
   }
 
   @Override
@@ -375,8 +368,8 @@ final class FileArchive implements OutcomeArchive {
   }
 
   private void closeRuns() throws IOException {
-    try (runs;
-        rebuilder) {
+    repair.close();
+    try (runs) {
       store.mergeScheduler.removeRunSet(runs);
     }
   }
@@ -400,9 +393,10 @@ final class FileArchive implements OutcomeArchive {
           offset < syncedBytes ? file.readExpectedPayload(cursor) : cursor.readPayload();
       if (payload == null) {
         if (offset >= syncedBytes) {
-          file.rewriteTail(offset);
+          file.rewriteTail(runs.getPrefix().endOffset(), offset);
           file.syncPrefix(offset);
           appender = new GroupAppender(file, recovered, store, writer);
+          repair.startIndexing();
           if (isBusy) {
             releaseMemory();
           }

@@ -96,6 +96,26 @@ final class GroupAppender implements RecordCursor.ByteSource {
         });
   }
 
+  /**
+   * Continues an empty file after {@code prefix}, whose records are absent. On the writer, {@code
+   * gapWriter} runs before the header counts them as synced.
+   */
+  void skipRecords(ArchivePrefix prefix, ArchiveWorker.Task gapWriter) {
+    chunkOffset = prefix.endOffset();
+    syncRequestOffset = chunkOffset;
+    groupCount = prefix.groupCount();
+    writtenOffset = chunkOffset;
+    writer.submitTask(
+        () -> {
+          faults.applyToWrite();
+          file.extendWithHole(prefix.endOffset());
+          gapWriter.run();
+          file.syncPrefix(prefix.endOffset());
+          file.markRecordsMissing();
+          durableGroupCount = prefix.groupCount();
+        });
+  }
+
   /** Frees the buffers that appends have enlarged. */
   void releaseBuffers() {
     spareChunk.set(null);

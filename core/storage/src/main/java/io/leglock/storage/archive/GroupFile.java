@@ -127,9 +127,31 @@ final class GroupFile implements Closeable {
     }
   }
 
-  /** Rewrites the recovered bytes before {@code endOffset} that are not known to be synced. */
-  void rewriteTail(long endOffset) throws IOException {
-    PageCache.rewriteRange(path, getSyncedBytes(), endOffset);
+  /** Rewrites the recovered bytes that neither the header nor the index shows to be synced. */
+  void rewriteTail(long indexedOffset, long endOffset) throws IOException {
+    PageCache.rewriteRange(path, Math.max(getSyncedBytes(), indexedOffset), endOffset);
+  }
+
+  /** Durably extends the empty file with a hole. */
+  synchronized void extendWithHole(long endOffset) throws IOException {
+    writeBytes(endOffset - 1, ByteBuffer.allocate(1));
+    syncContent();
+  }
+
+  /** Requests the first record from the other replicas, without a warning. */
+  void markRecordsMissing() {
+    damagedOffsets.add((long) DATA_OFFSET);
+  }
+
+  /** Syncs the written bytes, and leaves the header as it is. */
+  synchronized void syncContent() throws IOException {
+    FileChannel channel = handle.pin();
+    try {
+      channel.force(false);
+      releaseUnsyncedPin();
+    } finally {
+      handle.unpin();
+    }
   }
 
   /** Syncs the first {@code byteCount} bytes, and drops any others. */
@@ -185,10 +207,7 @@ final class GroupFile implements Closeable {
   /** Overwrites whole records. Intact bytes keep their values, so a torn write loses nothing. */
   synchronized void repairRange(long offset, byte[] records) throws IOException {
     writeBytes(offset, ByteBuffer.wrap(records));
-    if (hasUnsyncedRecords) {
-      handle.getPinned().force(false);
-      releaseUnsyncedPin();
-    }
+    syncContent();
     long endOffset = offset + records.length;
     if (endOffset < getSyncedBytes() && openCursor(endOffset).readPayload() == null) {
       damagedOffsets.add(endOffset);
@@ -281,7 +300,7 @@ final class GroupFile implements Closeable {
         Quarantine.moveFile(path, path + " was deleted");
       }
       if (getSyncedBytes() > DATA_OFFSET) {
-        damagedOffsets.add((long) DATA_OFFSET);
+        markRecordsMissing();
       }
       DurableFiles.replacePrivateFile(path, header.encode());
     }

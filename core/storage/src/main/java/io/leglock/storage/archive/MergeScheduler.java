@@ -118,6 +118,7 @@ final class MergeScheduler implements Closeable {
   private boolean canStart(RunMerge merge) {
     long entryCount = merge.countRemainingEntries();
     return !merge.hasDamagedInput()
+        && !merge.spansGap()
         && entryCount <= RunFormat.MAX_ENTRY_COUNT
         && hasSpaceFor.test(2 * entryCount * RunFormat.ENTRY_BYTES)
         && startedMerges.stream()

@@ -1,10 +1,9 @@
 package io.leglock.storage.archive;
 
 import io.leglock.protocol.codec.Encodable;
-import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupKey;
-import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -45,20 +44,31 @@ public interface OutcomeArchive extends AutoCloseable {
   long getEndOffset();
 
   /**
-   * Returns up to {@code maxCount} groups from the file offset {@code offset}, ending before the
-   * first damaged one, or with the one that reaches {@link GroupPage#TARGET_BYTES}.
+   * Starts reading the stored bytes of the records from the file offset {@code offset}. They end
+   * before the first damaged record, or with the one that reaches {@code targetBytes}.
    */
-  List<Encoded<FinalGroup>> readRecords(long offset, int maxCount);
+  CompletableFuture<byte[]> readRecords(long offset, int targetBytes);
 
   /**
    * Returns the lowest file offset of a record that is known to be damaged, or {@link #NO_DAMAGE}.
    */
   long getDamagedOffset();
 
-  /** Starts overwriting the records from {@code offset} with another replica's {@code groups}. */
-  void repairRecords(long offset, List<Encoded<FinalGroup>> groups);
+  /** Starts overwriting the records from {@code offset} with another's {@link #readRecords}. */
+  CompletableFuture<Void> repairRecords(long offset, byte[] records);
 
-  /** Returns false while a record or an index run is known to be damaged. */
+  /**
+   * Makes this empty partition continue after {@code prefix}, whose records then count as damaged.
+   */
+  void skipRecords(ArchivePrefix prefix);
+
+  /** Returns whether some groups are not copied or indexed yet, so that every lookup throws. */
+  boolean hasGap();
+
+  /** Returns how many bytes of records are still to be copied or indexed, for a progress report. */
+  long countMissingBytes();
+
+  /** Returns false while there is a gap, or a record or an index run is known to be damaged. */
   boolean isIntact();
 
   /**

@@ -1,6 +1,7 @@
 package io.leglock.storage.archive;
 
 import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.codec.MalformedDataException;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,14 @@ final class RecordCursor {
     return new RecordCursor(format, file, GroupFile.DATA_OFFSET, SCAN_BUFFER_BYTES);
   }
 
+  /** Returns a cursor for {@link #parseRecord}. */
+  static RecordCursor wrapRecords(RecordFormat format, byte[] records) {
+    RecordCursor cursor = new RecordCursor(format, (offset, bytes) -> 0, 0, 0);
+    cursor.buffer = records;
+    cursor.in = new Decoder(records);
+    return cursor;
+  }
+
   /** Returns the file offset of the next record. */
   long getOffset() {
     return offset;
@@ -59,6 +68,13 @@ final class RecordCursor {
       }
     }
     return payload;
+  }
+
+  /**
+   * Writes the record that was read last, which starts at {@code recordOffset}, as it is stored.
+   */
+  void copyBytes(long recordOffset, Encoder out) {
+    out.writeRaw(buffer, (int) (recordOffset - bufferOffset), (int) (offset - recordOffset));
   }
 
   /**
@@ -93,7 +109,7 @@ final class RecordCursor {
   }
 
   /** Returns null if the record is invalid or extends past the buffer. */
-  private @Nullable Decoder parseRecord() {
+  @Nullable Decoder parseRecord() {
     try {
       int length = in.readInt();
       int start = in.skipBytes(length);

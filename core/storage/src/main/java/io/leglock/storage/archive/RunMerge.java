@@ -3,6 +3,7 @@ package io.leglock.storage.archive;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The replacement of consecutive runs of {@code runSet} by one. Its first step creates a file. */
@@ -30,7 +31,7 @@ final class RunMerge implements Closeable {
     }
     writer.writeStep();
     if (writer.isComplete()) {
-      runSet.replaceRuns(inputs, List.of(writer.publishRun(runSet.cache)));
+      runSet.replaceRuns(inputs, writer.publishRun(runSet.cache));
       for (IndexRun input : inputs) {
         input.close();
         deletedFiles.deleteFile(input.getPath());
@@ -40,6 +41,14 @@ final class RunMerge implements Closeable {
 
   boolean hasDamagedInput() {
     return inputs.stream().anyMatch(IndexRun::isDamaged);
+  }
+
+  boolean spansGap() {
+    return IntStream.range(1, inputs.size())
+        .anyMatch(
+            index ->
+                inputs.get(index).getFooter().firstPosition()
+                    != inputs.get(index - 1).getFooter().prefix().groupCount());
   }
 
   boolean isComplete() {

@@ -1,6 +1,8 @@
 package io.leglock.storage.archive;
 
 import io.leglock.storage.disk.DurableFiles;
+import io.leglock.storage.disk.FileLabel;
+import io.leglock.storage.disk.MarkerFile;
 import io.leglock.storage.log.CorruptLogException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -10,6 +12,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,8 +26,15 @@ import org.slf4j.LoggerFactory;
  * The runs that index a prefix of one shard's archive, oldest first. The actor looks keys up, the
  * index thread adds runs and the merge thread replaces them. The monitor of this object is held
  * only for a lookup or a change of the list, so a replaced run can be unmapped at once.
+ *
+ * <p>A gap is a range of that prefix without a run: the groups that a new replica has yet to copy,
+ * or those of a damaged run. A marker stores its end. While there is one, every lookup fails.
  */
 final class RunSet implements Closeable {
+  /** The groups after {@code start}, up to {@code end}. */
+  record Gap(ArchivePrefix start, ArchivePrefix end) {}
+
+  private static final Pattern GAP_MARKER_NAME = Pattern.compile("(\\d{1,18})\\.gap");
   private static final Logger LOGGER = LoggerFactory.getLogger(RunSet.class);
   private static final String FILE_SUFFIX = ".run";
 
@@ -32,12 +46,14 @@ final class RunSet implements Closeable {
   private final List<IndexRun> candidateRuns = new ArrayList<>();
   private final long[] filterLine = new long[RunFormat.DATA_WORDS_PER_LINE];
   private long[] checkWords = new long[0];
+  private final NavigableMap<Long, ArchivePrefix> gapEndsByPosition = new TreeMap<>();
   private boolean isClosed;
+  private volatile boolean hasGap;
   private volatile int runCount;
 
   /**
-   * Opens the longest chain of valid runs in {@code directory} that ends by {@code maxEndOffset},
-   * and deletes all other files.
+   * Opens the longest chain of valid runs and gaps in {@code directory} that ends by {@code
+   * maxEndOffset}, and deletes all other files.
    */
   RunSet(Path directory, long keyMultiplier, long maxEndOffset, FileCache cache)
       throws IOException {
@@ -47,7 +63,8 @@ final class RunSet implements Closeable {
     if (!DurableFiles.exists(directory)) {
       return;
     }
-    List<IndexRun> storedRuns = openValidRuns();
+    NavigableMap<Long, ArchivePrefix> storedGapEnds = new TreeMap<>();
+    List<IndexRun> storedRuns = openValidRuns(storedGapEnds);
     // A crash can leave the inputs of a merge beside its output, which sorts first.
     storedRuns.sort(
         Comparator.comparing(
@@ -55,6 +72,7 @@ final class RunSet implements Closeable {
             Comparator.comparingLong(IndexRun.Footer::firstPosition)
                 .thenComparingInt(footer -> -footer.entryCount())));
     for (IndexRun run : storedRuns) {
+      restoreGaps(storedGapEnds.headMap(run.getFooter().firstPosition(), true), maxEndOffset);
       if (run.getFooter().firstPosition() == getPrefix().groupCount()
           && run.getFooter().keyMultiplier() == keyMultiplier
           && run.getFooter().prefix().endOffset() <= maxEndOffset) {
@@ -64,6 +82,7 @@ final class RunSet implements Closeable {
         Files.delete(run.getPath());
       }
     }
+    restoreGaps(storedGapEnds, maxEndOffset);
     runCount = runs.size();
     // A deleted run must not reappear once the group file has grown past its end offset again.
     DurableFiles.syncPath(directory);
@@ -76,11 +95,49 @@ final class RunSet implements Closeable {
 
   synchronized ArchivePrefix getPrefix() {
     requireOpen();
-    return runs.isEmpty() ? ArchivePrefix.EMPTY : runs.get(runs.size() - 1).getFooter().prefix();
+    return getPrefixBefore(Long.MAX_VALUE);
+  }
+
+  /** Does not wait for the monitor. */
+  boolean hasGap() {
+    return hasGap;
+  }
+
+  synchronized @Nullable Gap findFirstGap() {
+    Map.Entry<Long, ArchivePrefix> end = gapEndsByPosition.firstEntry();
+    return end == null ? null : new Gap(getPrefixBefore(end.getKey()), end.getValue());
+  }
+
+  /** Adds a gap in memory. {@link #storeGap} makes it durable. */
+  synchronized void addGap(ArchivePrefix end) {
+    gapEndsByPosition.put(end.groupCount(), end);
+    hasGap = true;
+  }
+
+  /** The group file must be durable up to {@code end}, although its records may be missing. */
+  void storeGap(ArchivePrefix end) throws IOException {
+    getGapMarker(end.groupCount()).writeValue(end.endOffset());
+  }
+
+  /** Replaces {@code run} by a gap. Only the merge thread may call this. */
+  void discardRun(IndexRun run) throws IOException {
+    ArchivePrefix end = run.getFooter().prefix();
+    storeGap(end);
+    // A replacement may get the same name, so this precedes the gap.
+    Files.deleteIfExists(run.getPath());
+    synchronized (this) {
+      addGap(end);
+      runs.remove(run);
+      runCount = runs.size();
+    }
+    run.close();
   }
 
   synchronized void collectOffsets(long key, LongArrayList offsets) {
     requireOpen();
+    if (hasGap) {
+      throw new CorruptLogException(directory.toString(), 0, "the index has a gap");
+    }
     candidateRuns.clear();
     int pinnedCount = 0;
     try {
@@ -122,10 +179,17 @@ final class RunSet implements Closeable {
     return runs.stream().filter(IndexRun::isDamaged).findFirst().orElse(null);
   }
 
-  /** Returns the groups that precede those of {@code run}. */
-  synchronized ArchivePrefix getPrefixBefore(IndexRun run) {
-    int index = runs.indexOf(run);
-    return index == 0 ? ArchivePrefix.EMPTY : runs.get(index - 1).getFooter().prefix();
+  /** Returns the end of the last run that starts, or gap that ends, before {@code position}. */
+  private ArchivePrefix getPrefixBefore(long position) {
+    int runIndex = countRunsBefore(position) - 1;
+    ArchivePrefix prefix =
+        runIndex < 0 ? ArchivePrefix.EMPTY : runs.get(runIndex).getFooter().prefix();
+    Map.Entry<Long, ArchivePrefix> gapEnd = gapEndsByPosition.lowerEntry(position);
+    return gapEnd != null && gapEnd.getKey() > prefix.groupCount() ? gapEnd.getValue() : prefix;
+  }
+
+  private int countRunsBefore(long position) {
+    return (int) runs.stream().filter(run -> run.getFooter().firstPosition() < position).count();
   }
 
   /** Returns the runs, which only the merge thread may replace. */
@@ -135,11 +199,23 @@ final class RunSet implements Closeable {
 
   /** Stores {@code batch}, which extends the indexed groups to {@code prefix}. */
   void addRun(IndexBatch batch, ArchivePrefix prefix) throws IOException {
-    replaceRuns(List.of(), List.of(writeRun(batch, getPrefix().groupCount(), prefix)));
+    replaceRuns(List.of(), writeRun(batch, getPrefix().groupCount(), prefix));
   }
 
-  /** Stores {@code batch} as a run that is not yet in this set. */
-  IndexRun writeRun(IndexBatch batch, long firstPosition, ArchivePrefix prefix) throws IOException {
+  /** Stores {@code batch}, which indexes {@code gap} from its start to {@code prefix}. */
+  void fillGap(Gap gap, IndexBatch batch, ArchivePrefix prefix) throws IOException {
+    replaceRuns(List.of(), writeRun(batch, gap.start().groupCount(), prefix));
+    if (prefix.groupCount() == gap.end().groupCount()) {
+      Files.deleteIfExists(getGapMarker(prefix.groupCount()).path());
+      synchronized (this) {
+        gapEndsByPosition.remove(prefix.groupCount());
+        hasGap = !gapEndsByPosition.isEmpty();
+      }
+    }
+  }
+
+  private IndexRun writeRun(IndexBatch batch, long firstPosition, ArchivePrefix prefix)
+      throws IOException {
     ByteBuffer entries = batch.sortEntries();
     IndexRun.Footer footer =
         new IndexRun.Footer(
@@ -159,14 +235,10 @@ final class RunSet implements Closeable {
     return new RunWriter(directory.resolve(fileName), footer, sources);
   }
 
-  /**
-   * Puts {@code newRuns} in place of {@code replacedRuns}, or last. The caller then closes and
-   * deletes those.
-   */
-  void replaceRuns(List<IndexRun> replacedRuns, List<IndexRun> newRuns) throws IOException {
+  /** Adds {@code newRun} and removes {@code replacedRuns}, which the caller closes and deletes. */
+  void replaceRuns(List<IndexRun> replacedRuns, IndexRun newRun) throws IOException {
     synchronized (this) {
-      runs.addAll(
-          replacedRuns.isEmpty() ? runs.size() : runs.indexOf(replacedRuns.get(0)), newRuns);
+      runs.add(countRunsBefore(newRun.getFooter().firstPosition()), newRun);
       runs.removeAll(replacedRuns);
       runCount = runs.size();
     }
@@ -189,9 +261,47 @@ final class RunSet implements Closeable {
     }
   }
 
-  private List<IndexRun> openValidRuns() throws IOException {
+  /** The key multiplier ties a marker to its group file. */
+  private MarkerFile getGapMarker(long endPosition) {
+    return new MarkerFile(
+        directory.resolve(endPosition + ".gap"),
+        new FileLabel(Long.toHexString(Long.hashCode(keyMultiplier))));
+  }
+
+  /** An unreadable marker is invalid, like any damaged part of the index. */
+  private long readGapEndOffset(long endPosition) {
+    try {
+      return getGapMarker(endPosition).readValue();
+    } catch (IOException e) {
+      return MarkerFile.INVALID;
+    }
+  }
+
+  /** Empties {@code gapEnds}. A crash can leave the marker of a filled gap, which this deletes. */
+  private void restoreGaps(Map<Long, ArchivePrefix> gapEnds, long maxEndOffset) throws IOException {
+    for (ArchivePrefix end : gapEnds.values()) {
+      if (end.groupCount() > getPrefix().groupCount() && end.endOffset() <= maxEndOffset) {
+        addGap(end);
+      } else {
+        Files.delete(getGapMarker(end.groupCount()).path());
+      }
+    }
+    gapEnds.clear();
+  }
+
+  /** Also adds the valid gap markers to {@code gapEnds}. */
+  private List<IndexRun> openValidRuns(Map<Long, ArchivePrefix> gapEnds) throws IOException {
     List<IndexRun> validRuns = new ArrayList<>();
     for (Path file : DurableFiles.listEntries(directory)) {
+      Matcher gapName = GAP_MARKER_NAME.matcher(String.valueOf(file.getFileName()));
+      if (gapName.matches()) {
+        long endPosition = Long.parseLong(gapName.group(1));
+        long endOffset = readGapEndOffset(endPosition);
+        if (endOffset != MarkerFile.INVALID) {
+          gapEnds.put(endPosition, new ArchivePrefix(endPosition, endOffset));
+          continue;
+        }
+      }
       try {
         if (file.toString().endsWith(FILE_SUFFIX)) {
           validRuns.add(IndexRun.open(file, cache));

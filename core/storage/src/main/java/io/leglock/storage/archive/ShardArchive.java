@@ -1,6 +1,8 @@
 package io.leglock.storage.archive;
 
+import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
+import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.TradeDates;
@@ -15,6 +17,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -92,6 +95,72 @@ public final class ShardArchive {
       // A lookup for each skipped record would slow the replay of a log.
       hasSkippedAbsentId |= contradictsIndex(id, recordIndex);
     }
+  }
+
+  /** Appends another replica's {@link OutcomeArchive#readRecords} from the partition's end. */
+  public void appendRecords(int epochDay, byte[] records) {
+    OutcomeArchive partition = getOrCreatePartition(epochDay);
+    RecordCursor cursor = RecordCursor.wrapRecords(store.getRecordFormat(shard, epochDay), records);
+    for (Decoder next = cursor.parseRecord(); next != null; next = cursor.parseRecord()) {
+      Encoded<FinalGroup> group =
+          new Encoded<>(records, next.getPosition(), next.getRemainingByteCount());
+      appendIfAbsent(FinalGroup.decodeId(next), partition.getSize(), group::copyTo);
+    }
+  }
+
+  /** Returns the end of each partition that has exactly its size in {@code sizesByEpochDay}. */
+  public SortedMap<Integer, ArchivePrefix> findPartitionEnds(Map<Integer, Long> sizesByEpochDay) {
+    SortedMap<Integer, ArchivePrefix> ends = new TreeMap<>();
+    partitions.forEach(
+        (epochDay, partition) -> {
+          if (partition.getSize() > 0
+              && partition.getSize() == sizesByEpochDay.getOrDefault(epochDay, 0L)) {
+            ends.put(epochDay, new ArchivePrefix(partition.getSize(), partition.getEndOffset()));
+          }
+        });
+    return ends;
+  }
+
+  /**
+   * Continues each empty partition at another replica's {@link #findPartitionEnds}, which leaves a
+   * gap. Does nothing if the disk has no space to fill the gaps.
+   */
+  public void skipRecords(Map<Integer, ArchivePrefix> endsByEpochDay) {
+    if (!store.hasSpaceFor(
+        endsByEpochDay.values().stream().mapToLong(ArchivePrefix::endOffset).sum())) {
+      return;
+    }
+    endsByEpochDay.forEach(
+        (epochDay, end) -> {
+          if (!isDropped(epochDay) && getOrCreatePartition(epochDay).getSize() == 0) {
+            getOrCreatePartition(epochDay).skipRecords(end);
+          }
+        });
+  }
+
+  /** See {@link OutcomeArchive#hasGap}. */
+  public boolean hasGap() {
+    for (OutcomeArchive partition : partitions.values()) {
+      if (partition.hasGap()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the size of the group files, including their gaps. */
+  public long countBytes() {
+    return partitions.values().stream().mapToLong(OutcomeArchive::getEndOffset).sum();
+  }
+
+  public long countMissingBytes() {
+    return partitions.values().stream().mapToLong(OutcomeArchive::countMissingBytes).sum();
+  }
+
+  /** Returns {@code work}, whose completion will run the sync listener, and so wake the owner. */
+  public <T> CompletableFuture<T> notifyOnCompletion(CompletableFuture<T> work) {
+    var unused = work.thenRun(syncListener);
+    return work;
   }
 
   /** Returns whether {@link #appendIfAbsent} found another group in a partition's last record. */

@@ -110,7 +110,9 @@ class ArchiveRepairTest {
           if (offset != NO_DAMAGE) {
             archives
                 .get(replica)
-                .repairRecords(offset, archives.get(1 - replica).readRecords(offset, 2048));
+                .repairRecords(
+                    offset, archives.get(1 - replica).readRecords(offset, 1 << 18).join())
+                .join();
           }
         }
         LockSupport.parkNanos(1_000_000);

@@ -91,14 +91,14 @@ class ManyPartitionsTest {
     try (ArchiveStore store = new ArchiveStore(root, new DiskFaults(), settings)) {
       List<OutcomeArchive> partitions = storePartitions(store);
       OutcomeArchive first = partitions.get(0);
-      var records = first.readRecords(GroupFile.DATA_OFFSET, GROUPS.size());
-      partitions.forEach(partition -> partition.readRecords(GroupFile.DATA_OFFSET, 1));
+      var records = first.readRecords(GroupFile.DATA_OFFSET, 1 << 20).join();
+      partitions.forEach(partition -> partition.readRecords(GroupFile.DATA_OFFSET, 1).join());
       Files.delete(root.resolve(ArchiveStore.formatPartitionName(0, FIRST_EPOCH_DAY) + ".groups"));
 
       assertThatThrownBy(() -> first.find(GROUPS.get(9).group().id()))
           .isInstanceOf(CorruptLogException.class);
       assertThat(first.getDamagedOffset()).isEqualTo(GroupFile.DATA_OFFSET);
-      first.repairRecords(GroupFile.DATA_OFFSET, records);
+      first.repairRecords(GroupFile.DATA_OFFSET, records).join();
 
       assertThat(first.isIntact()).isTrue();
       assertThat(SampleGroups.readGroups(first, 0, GROUPS.size())).isEqualTo(GROUPS);

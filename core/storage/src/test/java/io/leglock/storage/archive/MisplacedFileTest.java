@@ -76,12 +76,12 @@ class MisplacedFileTest {
     byte[] expected = Files.readAllBytes(groupFile);
     try (ArchiveStore store = openStore()) {
       OutcomeArchive partition = store.openPartition(0, EPOCH_DAY);
-      var records = partition.readRecords(GroupFile.DATA_OFFSET, GROUPS.size());
+      var records = partition.readRecords(GroupFile.DATA_OFFSET, 1 << 20).join();
       Files.write(groupFile, Files.readAllBytes(root.resolve(source)));
 
-      assertThat(partition.readRecords(GroupFile.DATA_OFFSET, 1)).isEmpty();
+      assertThat(partition.readRecords(GroupFile.DATA_OFFSET, 1).join()).isEmpty();
       assertThat(partition.getDamagedOffset()).isEqualTo(GroupFile.DATA_OFFSET);
-      partition.repairRecords(GroupFile.DATA_OFFSET, records);
+      partition.repairRecords(GroupFile.DATA_OFFSET, records).join();
       waitUntilGroupFileStartsWith(expected);
     }
     assertStoredGroups(GROUPS);
@@ -140,13 +140,14 @@ class MisplacedFileTest {
 
     assertThat(archive.resolve("corrupt-0").resolve(FILE_NAME)).hasBinaryContent(bytes);
     try (ArchiveStore store = openStore();
-        ArchiveStore replica = ArchiveStore.createInMemory()) {
+        ArchiveStore replica =
+            ArchiveStore.open(root.resolve("replica"), CLUSTER, new DiskFaults())) {
       OutcomeArchive source = replica.openPartition(0, TradeDates.NONE);
       groups.forEach(group -> source.append(group.group().id(), group));
       OutcomeArchive partition = store.openPartition(0, TradeDates.NONE);
       long offset = partition.getDamagedOffset();
       assertThat(offset).isBetween(800L, 1_000L);
-      partition.repairRecords(offset, source.readRecords(offset, 2_048));
+      partition.repairRecords(offset, source.readRecords(offset, 1 << 18).join()).join();
       while (!partition.tryFinishOpening()) {
         LockSupport.parkNanos(1_000_000);
       }

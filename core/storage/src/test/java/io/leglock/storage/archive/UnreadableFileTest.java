@@ -109,9 +109,9 @@ class UnreadableFileTest {
     do {
       long offset = archive.getDamagedOffset();
       if (offset != OutcomeArchive.NO_DAMAGE) {
-        archive.repairRecords(offset, source.readRecords(offset, 10));
+        var unused = archive.repairRecords(offset, source.readRecords(offset, 1_000).join());
       }
-      archive.rebuilder.tryAdvance();
+      archive.repair.tryDiscardDamagedRun();
       if (archive.tryFinishOpening()) {
         appendGroups(archive, GROUPS.subList((int) archive.getSize(), GROUPS.size()));
         archive.flush();

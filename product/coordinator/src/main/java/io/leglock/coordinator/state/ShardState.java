@@ -141,7 +141,7 @@ public final class ShardState {
   }
 
   public byte[] encodeSnapshot() {
-    return SnapshotCodec.encodeState(this);
+    return SnapshotCodec.encodeState(this, archive);
   }
 
   public void restoreSnapshot(byte[] snapshot) {

@@ -5,9 +5,12 @@ import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.client.Halt;
+import io.leglock.storage.archive.ArchivePrefix;
 import io.leglock.storage.archive.ShardArchive;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** The snapshot of a {@link ShardState}. Of the archive it stores only the sizes. */
 public final class SnapshotCodec {
@@ -15,11 +18,17 @@ public final class SnapshotCodec {
 
   private SnapshotCodec() {}
 
-  static byte[] encodeState(ShardState state) {
+  static byte[] encodeState(ShardState state, ShardArchive archive) {
     GroupTable groups = state.getGroups();
     ControlTable controls = state.getControls();
     Encoder out = new Encoder().write(FORMAT).writeLong(groups.outcomeCount);
-    out.write(controls.tradeDates).writeLong(state.clock.maxDecidedAtMs);
+    out.write(controls.tradeDates);
+    Map<Integer, ArchivePrefix> ends = archive.findPartitionEnds(controls.computePartitionSizes());
+    out.writeInt(ends.size());
+    ends.forEach(
+        (epochDay, end) ->
+            out.writeInt(epochDay).writeLong(end.groupCount()).writeLong(end.endOffset()));
+    out.writeLong(state.clock.maxDecidedAtMs);
     out.writeLong(groups.nextSequence).writeLong(groups.maxPendingCount);
     out.writeList(groups.listOpenGroups());
     out.writeList(controls.listHalts()).writeLong(controls.lastHaltId);
@@ -43,6 +52,23 @@ public final class SnapshotCodec {
     return decodeTradeDates(in, version).computePartitionSizes(outcomeCount);
   }
 
+  /** Returns where the partitions of {@code snapshot} end, as far as its author knew that. */
+  public static Map<Integer, ArchivePrefix> readPartitionEnds(byte[] snapshot) {
+    Decoder in = new Decoder(snapshot);
+    int version = FORMAT.verify(in);
+    in.readLong();
+    decodeTradeDates(in, version);
+    return decodePartitionEnds(in, version);
+  }
+
+  private static Map<Integer, ArchivePrefix> decodePartitionEnds(Decoder in, int version) {
+    Map<Integer, ArchivePrefix> ends = new TreeMap<>();
+    for (int count = version >= 7 ? in.readInt() : 0; count > 0; count--) {
+      ends.put(in.readInt(), new ArchivePrefix(in.readLong(), in.readLong()));
+    }
+    return ends;
+  }
+
   private static TradeDateTable decodeTradeDates(Decoder in, int version) {
     return version >= 3 ? TradeDateTable.decode(in) : new TradeDateTable();
   }
@@ -54,6 +80,7 @@ public final class SnapshotCodec {
     int version = FORMAT.verify(in);
     groups.outcomeCount = in.readLong();
     controls.tradeDates = decodeTradeDates(in, version);
+    decodePartitionEnds(in, version);
     if (archive.findIncompleteEpochDay(controls.computePartitionSizes()) != null) {
       throw new IllegalStateException(
           "the snapshot covers "

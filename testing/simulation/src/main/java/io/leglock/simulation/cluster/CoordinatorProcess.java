@@ -10,6 +10,7 @@ import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.message.replica.ArchivePage;
 import io.leglock.runtime.control.ConfigActor;
 import io.leglock.runtime.control.NodeShards;
 import io.leglock.simulation.runtime.DiskFiles;
@@ -17,6 +18,7 @@ import io.leglock.simulation.runtime.EventLoop;
 import io.leglock.simulation.runtime.Scheduler;
 import io.leglock.storage.archive.ArchiveSettings;
 import io.leglock.storage.archive.ArchiveStore;
+import io.leglock.storage.archive.OutcomeArchive;
 import io.leglock.storage.archive.ShardArchive;
 import io.leglock.storage.log.MemoryLog;
 import java.io.IOException;
@@ -64,6 +66,17 @@ public final class CoordinatorProcess extends NodeProcess
             + archive.listDroppedEpochDays().stream()
                 .mapToInt(cluster.getHistory().getArchive(shard)::getPartitionSize)
                 .sum();
+  }
+
+  public boolean hasGap(int shard) {
+    return archives.containsKey(shard) && archives.get(shard).hasGap();
+  }
+
+  /** Returns whether {@code page} would fill a part of a gap. */
+  public boolean isInGap(ArchivePage page) {
+    ShardArchive archive = archives.get(page.shard());
+    OutcomeArchive partition = archive == null ? null : archive.findPartition(page.epochDay());
+    return partition != null && partition.hasGap() && page.offset() < partition.getEndOffset();
   }
 
   public boolean hasDropped(int shard, int epochDay) {

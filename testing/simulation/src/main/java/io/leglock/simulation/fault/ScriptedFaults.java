@@ -4,12 +4,14 @@ import static io.leglock.simulation.runtime.Scheduler.SECOND_NS;
 
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.message.MessageType;
+import io.leglock.protocol.message.replica.ArchivePage;
 import io.leglock.simulation.cluster.Cluster;
 import io.leglock.simulation.cluster.CoordinatorProcess;
 import io.leglock.simulation.cluster.VenueProcess;
 import io.leglock.simulation.cluster.Workload;
 import io.leglock.simulation.runtime.NetworkFaults.Effect;
 import io.leglock.simulation.runtime.NetworkFaults.MessageFault;
+import io.leglock.simulation.runtime.NetworkFaults.MessageFilter;
 import io.leglock.simulation.runtime.RunContext;
 import io.leglock.simulation.runtime.SeededRandom;
 import io.leglock.simulation.runtime.Violation;
@@ -145,6 +147,58 @@ public final class ScriptedFaults {
     }
     workload.sendRandomRequests();
     liveness.awaitRecovery(cluster::findUnreadyShard);
+  }
+
+  /**
+   * A follower returns on an empty disk, and its copy stalls. It may restart, also on an old disk.
+   * Then so many others die that the shard needs its vote, and often it has the longest log. New
+   * groups must commit, and no old ID may run again.
+   */
+  public void runFailureDuringCopy() {
+    workload.sendRandomRequests();
+    workload.sendRandomRequests();
+    List<CoordinatorProcess> others = new ArrayList<>(cluster.listReplicas(SHARD));
+    CoordinatorProcess newNode = others.remove(random.nextInt(others.size()));
+    cluster
+        .getNetwork()
+        .getFaults()
+        .addMessageFilter(
+            new MessageFilter(
+                "the gap's pages",
+                newNode,
+                message -> message instanceof ArchivePage page && newNode.isInGap(page)));
+    faults.replaceDisk(newNode, /* isEmpty= */ true);
+    for (int startCount = random.nextInt(1, 4); startCount > 0; startCount--) {
+      newNode.startProcess();
+      workload.sendRandomRequests();
+      newNode.takeBackup();
+      workload.sendRandomRequests();
+      if (startCount > 1 && random.nextBoolean()) {
+        faults.crashNode(newNode);
+      } else if (startCount > 1) {
+        faults.replaceDisk(newNode, /* isEmpty= */ false);
+      }
+    }
+    context.scheduler().runFor(2 * SECOND_NS);
+    if (!newNode.hasGap(SHARD)) {
+      return;
+    }
+    context.metrics().countEvent("script_failure_during_copy");
+    CoordinatorProcess leader =
+        cluster.getCoordinators().get(cluster.findLeaderStatus(SHARD).orElseThrow().node());
+    others.remove(leader);
+    List<CoordinatorProcess> survivors = random.pickElements(others, (others.size() + 1) / 2);
+    Runnable reconnection =
+        random.nextBoolean() ? faults.cutLinks(survivors, cluster.getCoordinators()) : () -> {};
+    workload.sendRandomRequests();
+    cluster.listReplicas(SHARD).stream()
+        .filter(node -> node != newNode && !survivors.contains(node))
+        .forEach(faults::crashNode);
+    reconnection.run();
+    workload.repeatRecentGroups();
+    liveness.awaitNewCommits(List.of(SHARD));
+    workload.repeatRecentGroups();
+    workload.sendRandomRequests();
   }
 
   /**

@@ -2,10 +2,12 @@ package io.leglock.simulation.runtime;
 
 import static io.leglock.simulation.runtime.Scheduler.MILLISECOND_NS;
 
+import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The partitions and message faults that are in force. */
@@ -53,6 +55,16 @@ public final class NetworkFaults {
     }
   }
 
+  /** Loses the messages for {@code receiver} that {@code condition} accepts. */
+  public record MessageFilter(
+      String name, SimulatedProcess receiver, Predicate<Message> condition) {
+    @Override
+    public String toString() {
+      return "the loss of " + name + " for " + receiver;
+    }
+  }
+
+  private final List<MessageFilter> filters = new ArrayList<>();
   private final List<SlowLinks> slowLinks = new ArrayList<>();
   private final List<Partition> partitions = new ArrayList<>();
   private final List<MessageFault> messageFaults = new ArrayList<>();
@@ -72,6 +84,20 @@ public final class NetworkFaults {
     return addFault(messageFaults, fault);
   }
 
+  /** Adds {@code filter}, and returns the action that removes it. */
+  public Runnable addMessageFilter(MessageFilter filter) {
+    return addFault(filters, filter);
+  }
+
+  boolean isFiltered(SimulatedProcess receiver, Message message) {
+    for (MessageFilter filter : filters) {
+      if (filter.receiver() == receiver && filter.condition().test(message)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Adds {@code links}, and returns the action that removes them. */
   public Runnable addSlowLinks(SlowLinks links) {
     return addFault(slowLinks, links);
@@ -86,6 +112,7 @@ public final class NetworkFaults {
   }
 
   public void removeAllFaults() {
+    filters.clear();
     slowLinks.clear();
     partitions.clear();
     messageFaults.clear();

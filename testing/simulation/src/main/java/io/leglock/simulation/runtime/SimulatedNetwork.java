@@ -247,6 +247,9 @@ public final class SimulatedNetwork {
                 wireDelivery.deliverMessage(loop.actor, senderAlias, message, nowNs);
               }
             };
+    if (faults.isFiltered(target, body)) {
+      return;
+    }
     MessageFault fault = faults.drawFault(source, target, body.getType());
     if (fault == null || (fault.effect() == Effect.DUPLICATION && mayDuplicate)) {
       scheduleDelivery(sender, receiver, 0, delivery);

@@ -1,20 +1,17 @@
 package io.leglock.protocol.message.replica;
 
 import io.leglock.protocol.codec.Decoder;
-import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
-import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.ShardMessage;
-import java.util.List;
 
 /**
- * Replica to replica: consecutive archived outcomes, starting at {@code offset} in the group file
- * of {@code epochDay}. There are none if the sender has dropped that trade date.
+ * Replica to replica: the stored bytes of consecutive records, starting at {@code offset} in the
+ * group file of {@code epochDay}. There are none if the sender has dropped that trade date.
  */
-public record ArchivePage(
-    int shard, int epochDay, long offset, boolean isDropped, List<Encoded<FinalGroup>> groups)
+@SuppressWarnings("ArrayRecordComponent")
+public record ArchivePage(int shard, int epochDay, long offset, boolean isDropped, byte[] records)
     implements ShardMessage {
 
   @Override
@@ -28,7 +25,7 @@ public record ArchivePage(
         .writeInt(epochDay)
         .writeLong(offset)
         .writeBoolean(isDropped)
-        .writeList(groups);
+        .writeBytes(records);
   }
 
   public static ArchivePage decode(Decoder in) {
@@ -37,6 +34,6 @@ public record ArchivePage(
         TradeDates.decodeEpochDay(in),
         in.readLong(),
         in.readBoolean(),
-        in.readList(Encoded::decode));
+        in.readBytes());
   }
 }

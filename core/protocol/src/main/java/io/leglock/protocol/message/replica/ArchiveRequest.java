@@ -8,9 +8,10 @@ import io.leglock.protocol.message.ShardMessage;
 
 /**
  * Replica to replica: asks for the archived outcomes from {@code offset} in the group file of
- * {@code epochDay}.
+ * {@code epochDay}, up to the record that reaches {@code targetBytes}.
  */
-public record ArchiveRequest(int shard, int epochDay, long offset) implements ShardMessage {
+public record ArchiveRequest(int shard, int epochDay, long offset, int targetBytes)
+    implements ShardMessage {
 
   @Override
   public MessageType getType() {
@@ -19,10 +20,11 @@ public record ArchiveRequest(int shard, int epochDay, long offset) implements Sh
 
   @Override
   public void encode(Encoder out) {
-    out.writeInt(shard).writeInt(epochDay).writeLong(offset);
+    out.writeInt(shard).writeInt(epochDay).writeLong(offset).writeInt(targetBytes);
   }
 
   public static ArchiveRequest decode(Decoder in) {
-    return new ArchiveRequest(in.readInt(), TradeDates.decodeEpochDay(in), in.readLong());
+    return new ArchiveRequest(
+        in.readInt(), TradeDates.decodeEpochDay(in), in.readLong(), in.readInt());
   }
 }
