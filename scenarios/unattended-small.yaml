@@ -13,5 +13,5 @@ faults:
   - {action: downgrade, target: C2, atSeconds: 16}
   - {action: upgrade, target: [all_coordinators, all_gateways], atSeconds: 17}
   - {action: finalize_upgrade, atSeconds: 18}
-  - {action: kill, target: V03, atSeconds: 58}
-  - {action: kill, target: all_coordinators, atSeconds: 60, durationMs: 1000}
+  - {action: kill, target: V03, atSeconds: 53}
+  - {action: kill, target: all_coordinators, atSeconds: 55, durationMs: 1000}

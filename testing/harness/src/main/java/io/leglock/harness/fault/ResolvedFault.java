@@ -56,6 +56,9 @@ record ResolvedFault(
   }
 
   String formatDescription() {
+    if (action == Action.FINALIZE_UPGRADE) {
+      return action.toString();
+    }
     String parameters =
         switch (action) {
           case KILL, STOP ->
