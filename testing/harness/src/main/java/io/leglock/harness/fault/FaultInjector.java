@@ -125,6 +125,9 @@ final class FaultInjector {
         runResolved(
             new ResolvedFault(spec.action(), spec, targets, peers, durationNs), localRandom);
       }
+      if (spec.action() == Action.FINALIZE_UPGRADE) {
+        hosts.awaitHosts(key + "/finalized");
+      }
     } finally {
       selector.releaseTargets(targets);
     }

@@ -85,7 +85,7 @@ final class ReportJson {
     putLocks(json);
     putViolations(json);
     putFaults(json);
-    if (!settings.shardReplicas().isEmpty()) {
+    if (objectives != null || settings.faults().stream().anyMatch(Fault::disruptsCoordinator)) {
       json.set("availability", JsonDocument.MAPPER.valueToTree(availability));
     }
     if (objectives != null) {
