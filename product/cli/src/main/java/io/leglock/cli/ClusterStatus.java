@@ -112,6 +112,7 @@ record ClusterStatus(
           Instant startTime = Instant.now();
           ClusterHealth health = fetchHealth(cluster);
           String problem = health.findProblem();
+          problem = problem != null ? problem : health.findPendingReturn();
           if (problem == null) {
             readyStatus.set(describeHealth(cluster, health, startTime));
           }

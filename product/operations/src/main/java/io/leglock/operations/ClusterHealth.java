@@ -6,12 +6,14 @@ import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.ShardConfig;
 import io.leglock.runtime.monitor.ClosedVenue;
 import io.leglock.runtime.monitor.NodeStatus;
+import io.leglock.runtime.monitor.ProcessMonitor;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The reports of a cluster's processes by name, and what they say about each shard. */
@@ -20,6 +22,12 @@ public record ClusterHealth(
     Map<String, ProcessReport> reports,
     List<ShardHealth> shards,
     List<ClosedVenue> closedVenues) {
+  /** Below this rate, any node can lead every shard, even with uncompiled code. */
+  private static final long BUSY_GROUPS_PER_SECOND = 5_000;
+
+  /** Covers a start, the warm-up and the handovers. Worse paths can keep a shard away for good. */
+  private static final long MAX_RETURN_UPTIME_MS = 45_000;
+
   static ClusterHealth assessReports(ClusterConfig config, Map<String, ProcessReport> reports) {
     Map<Integer, Map<String, ShardStatus>> replicas = new HashMap<>();
     reports.forEach(
@@ -97,6 +105,34 @@ public record ClusterHealth(
         .findFirst()
         .map(ShardHealth::describeProblems)
         .orElse(null);
+  }
+
+  /**
+   * Describes a restarted node of a busy cluster that does not lead its shards yet, or returns
+   * null. The stop of another node would then move all shards to one node, or to uncompiled code.
+   */
+  public @Nullable String findPendingReturn() {
+    long recentCommitCount =
+        reports.values().stream()
+            .flatMap(report -> Stream.ofNullable(report.status()))
+            .flatMap(status -> status.recentCounts().stream())
+            .filter(sample -> sample.name().equals("groups_committed"))
+            .mapToLong(NodeStatus.Sample::value)
+            .sum();
+    if (recentCommitCount < BUSY_GROUPS_PER_SECOND * ProcessMonitor.WINDOW_SECONDS) {
+      return null;
+    }
+    for (ShardHealth shard : shards) {
+      String preferredNode = shard.desiredNodes().get(0);
+      ProcessReport report = reports.get(preferredNode);
+      NodeStatus status = report == null ? null : report.status();
+      if (!preferredNode.equals(shard.leader())
+          && status != null
+          && status.uptimeMs() < MAX_RETURN_UPTIME_MS) {
+        return preferredNode + " has restarted, and does not lead shard " + shard.shard() + " yet";
+      }
+    }
+    return null;
   }
 
   /** Returns the reason of the first node if every node lacks a revision that is known to exist. */

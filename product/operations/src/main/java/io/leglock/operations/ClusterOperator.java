@@ -135,9 +135,13 @@ public final class ClusterOperator {
     }
   }
 
-  /** Waits until every shard has all its replicas, so that any one process can restart. */
+  /** Waits until any one process can restart without an outage. */
   public void awaitHealthyShards() {
-    awaitShards(ShardHealth.State.HEALTHY);
+    awaitHealth(
+        health -> {
+          String problem = health.findShardBelow(ShardHealth.State.HEALTHY);
+          return problem != null ? problem : health.findPendingReturn();
+        });
   }
 
   private void movePlacement(
@@ -201,6 +205,10 @@ public final class ClusterOperator {
   }
 
   private void awaitShards(ShardHealth.State minimum) {
+    awaitHealth(health -> health.findShardBelow(minimum));
+  }
+
+  private void awaitHealth(Function<ClusterHealth, @Nullable String> findWaitReason) {
     ClusterConfig file = directory.readConfig();
     // A copy of hosts/HOST can have an earlier placement than this host's node.
     ClusterConfig config =
@@ -210,7 +218,7 @@ public final class ClusterOperator {
             .filter(committed -> committed.revision() > file.revision())
             .orElse(file);
     AdminClient admin = new AdminClient(directory, config);
-    waitWithProgress(() -> admin.fetchCurrentHealth(config.coordinators()).findShardBelow(minimum));
+    waitWithProgress(() -> findWaitReason.apply(admin.fetchCurrentHealth(config.coordinators())));
   }
 
   private void waitWithProgress(Supplier<@Nullable String> findWaitReason) {

@@ -8,6 +8,8 @@ import io.leglock.runtime.monitor.NodeStatus;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterHealthTest {
   private final ClusterConfig config = PlacementPlannerTest.createConfig(3, 1);
@@ -22,6 +24,29 @@ class ClusterHealthTest {
   void detectsAConfigRollbackByItsMetric() {
     assertThat(findRollback(1, "any text")).isEqualTo("any text");
     assertThat(findRollback(0, "the config was rolled back: text alone")).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 50000, 44999, 'C0 has restarted, and does not lead shard 0 yet'",
+    "0, 50000, 44999,",
+    "1, 49999, 44999,",
+    "1, 50000, 45000,"
+  })
+  void awaitsTheShardsOfARestartedNodeOnlyInABusyCluster(
+      int leaderNode, long commitCount, long uptimeMs, String expectedReason) {
+    ShardStatus replica =
+        new ShardStatus(
+            0, leaderNode, leaderNode, 1, 9, List.of(0, 1, 2), null, List.of(), null, List.of());
+    NodeStatus.Sample commits = new NodeStatus.Sample("groups_committed", Map.of(), commitCount);
+    NodeStatus status =
+        new NodeStatus(
+            "C0", true, null, uptimeMs, List.of(replica), List.of(), List.of(commits), List.of());
+
+    ClusterHealth health =
+        ClusterHealth.assessReports(config, Map.of("C0", new ProcessReport(null, status)));
+
+    assertThat(health.findPendingReturn()).isEqualTo(expectedReason);
   }
 
   private String findRollback(long rolledBackValue, String waitReason) {
