@@ -1,6 +1,6 @@
 /*
  * Forgetting and venue restarts, for one group on N venues: watermarks, FORGOTTEN, the restart
- * boundary, acknowledgement epochs and the replay of executions. See docs/model.md.
+ * boundary, acknowledgement epochs, the replay of executions and their backfill. See docs/model.md.
  *
  * Venue 0 restarts up to RESTARTS times, each time with any prefix of its ledger: all of it, an old
  * disk or an empty one. The leader changes up to ELECTIONS times, which discards its uncommitted
@@ -39,6 +39,10 @@
 #define FORGOTTEN_IF_UNKNOWN 15     /* a venue answers FORGOTTEN above its watermark */
 #define FORGET_PENDING 16           /* a venue forgets a group that a logon lists as pending */
 #define REPLAY_OMITS_PENDING 17     /* the replay starts at a watermark that passed the group */
+#define GAP_RELEASES_LOCK 18        /* FORGOTTEN or a watermark releases a lock within a gap */
+#define GAP_FORGETS_VERDICT 19      /* a watermark removes a verdict within a gap */
+#define GAP_NOT_STORED 20           /* a restart forgets the gap below the stored watermark */
+#define GAP_BEFORE_FIRST_PAGE 21    /* a gap opens before a first page has given its end position */
 
 #define BIT(i) (1 << (i))
 #define ALL_VENUES (BIT(N) - 1)
@@ -64,6 +68,9 @@ mtype state[N] = UNKNOWN;
 byte executionCount[N];
 bool belowWatermark[N];
 
+/* The gap in venue 0's ledger. With WITH_FILLS, its positions include the group's execution. */
+byte gap;
+
 /* Each venue's process. Only venue 0 restarts, and its first process has completed its replay. */
 byte seenEpoch[N], incarnation;
 bool replaying, belowBoundary;
@@ -71,6 +78,9 @@ bool replaying, belowBoundary;
 /* What venue 0's ledger had before its current state. */
 bool ledgerHasLock, ledgerListsPending;
 mtype forgottenState = UNKNOWN;
+byte openedGap;
+mtype stateAtGap = UNKNOWN;
+bool belowWatermarkAtGap;
 
 /* Messages. commitEpochs[v] is the set of epochs in which venue v acknowledged. */
 byte yesVoteCount[N], yesVotes, commitEpochs[N], pages[RESTARTS + 1];
@@ -88,12 +98,14 @@ mtype command;
 #define PRECEDES_RESTART (venue == 0 && (replaying || belowBoundary))
 #define IS_LOCKED (state[venue] == LOCKED)
 #define IS_UNKNOWN (state[venue] == UNKNOWN && !belowWatermark[venue])
+#define IS_IN_GAP (venue == 0 && gap != 0)
+#define HAS_OR_GETS_EXECUTION (executionCount[0] == 1 || (gap & WITH_FILLS))
 #define IS_FORGOTTEN (state[venue] == UNKNOWN && belowWatermark[venue])
 
 inline checkInvariants() {
   assert(!((commitSeen || HAS_COMMIT_OUTCOME) && (abortSeen || phase == ABORTED)));
   /* Once neither side will send the fills again, the ledger must have them. */
-  assert(phase != SETTLED || replaying || executionCount[0] == 1)
+  assert(phase != SETTLED || replaying || HAS_OR_GETS_EXECUTION)
 }
 
 inline executeGroup() {
@@ -120,18 +132,60 @@ inline adoptExecution() {
 }
 
 inline advanceWatermark() {
-  if :: IS_LOCKED -> releaseGroup() :: else fi;
+  if :: IS_LOCKED && !IS_IN_GAP -> releaseGroup() :: else fi;
   if :: venue == 0 -> forgottenState = state[0] :: else fi;
-  state[venue] = UNKNOWN; belowWatermark[venue] = true
+  if
+  :: !IS_IN_GAP || (MUTANT == GAP_FORGETS_VERDICT && !IS_LOCKED) -> state[venue] = UNKNOWN
+  :: else
+  fi;
+  belowWatermark[venue] = true
+}
+
+/* The rest of the replay becomes a gap, in one record with a watermark that may pass the group. */
+inline openGap(page) {
+  if
+  :: page & WITH_FILLS -> gap = gap | WITH_FILLS
+  :: page & BELOW_BOUNDARY -> gap = gap | BELOW_BOUNDARY
+  fi;
+  replaying = false; belowBoundary = true;
+  if :: IS_CLOSED -> advanceWatermark() :: skip fi;
+  if
+  :: incarnation < RESTARTS ->
+    openedGap = gap; stateAtGap = state[0]; belowWatermarkAtGap = belowWatermark[0]
+  :: else
+  fi
+}
+
+/* Unlike any other message, a page of the backfill restores a group below the watermark. */
+inline fillGap() {
+  if
+  :: (gap & WITH_FILLS) && state[0] != EXECUTED -> assert(state[0] != RELEASED); executeGroup()
+  :: else
+  fi;
+  gap = 0;
+  if :: belowWatermark[0] && !IS_LOCKED -> state[0] = UNKNOWN :: else fi
 }
 
 inline restartVenue() {
   if
   :: skip
-  :: belowWatermark[0] -> belowWatermark[0] = false; state[0] = forgottenState
-  :: ledgerHasLock -> belowWatermark[0] = false; state[0] = LOCKED; executionCount[0] = 0
-  :: belowWatermark[0] = false; state[0] = UNKNOWN; executionCount[0] = 0; ledgerHasLock = false
+  :: openedGap != 0 ->
+    gap = openedGap; state[0] = stateAtGap; belowWatermark[0] = belowWatermarkAtGap;
+    executionCount[0] = (state[0] == EXECUTED)
+  :: if
+    :: belowWatermark[0] -> state[0] = forgottenState
+    :: ledgerHasLock -> state[0] = LOCKED
+    :: state[0] = UNKNOWN; ledgerHasLock = false
+    fi;
+    belowWatermark[0] = false; executionCount[0] = (state[0] == EXECUTED);
+    gap = 0
   fi;
+  if
+  :: gap == 0 || incarnation == RESTARTS - 1 ->
+    openedGap = 0; stateAtGap = UNKNOWN; belowWatermarkAtGap = false
+  :: else
+  fi;
+  if :: MUTANT == GAP_NOT_STORED -> gap = 0 :: else fi;
   if :: !belowWatermark[0] -> forgottenState = UNKNOWN :: else fi;
   incarnation++; seenEpoch[0] = 0; replaying = true; belowBoundary = false
 }
@@ -166,19 +220,25 @@ inline runVenueStep() {
   /* Outcomes, sent and adopted. */
   :: state[venue] == EXECUTED -> commitEpochs[venue] = commitEpochs[venue] | BIT(seenEpoch[venue])
   :: state[venue] == RELEASED -> venueAbortSent = true
-  :: IS_FORGOTTEN || (IS_UNKNOWN && MUTANT == FORGOTTEN_IF_UNKNOWN) ->
+  :: belowWatermark[venue] || (IS_UNKNOWN && MUTANT == FORGOTTEN_IF_UNKNOWN) ->
     forgottenSenders = forgottenSenders | BIT(venue)
   :: N > 1 && venueAbortSent && (IS_LOCKED || IS_UNKNOWN) -> releaseGroup()
   :: HAS_COMMIT_OUTCOME -> adoptExecution()
   /* FORGOTTEN, and a logon's watermark and epoch. */
-  :: IS_CLOSED && IS_LOCKED && (!IS_REPLAYING || MUTANT == FORGOTTEN_BEFORE_REPLAY) -> releaseGroup()
+  :: IS_CLOSED && IS_LOCKED && (!IS_REPLAYING || MUTANT == FORGOTTEN_BEFORE_REPLAY) &&
+      (!IS_IN_GAP || MUTANT == GAP_RELEASES_LOCK) ->
+    releaseGroup()
   /* Any page of a replay can name the group as aborted. */
   :: phase == ABORTED && IS_LOCKED -> releaseGroup()
   :: IS_CLOSED && !belowWatermark[venue] && !IS_REPLAYING -> advanceWatermark()
   /* A venue answers COMMIT for an unsettled group below its watermark, and takes no more fills. */
-  :: venue == 0 && listedAsUnsettled && !replaying -> assert(executionCount[0] == 1)
+  :: venue == 0 && listedAsUnsettled && !replaying -> assert(HAS_OR_GETS_EXECUTION)
   :: venue == 0 && seenEpoch[0] < epoch -> seenEpoch[0]++
   :: IS_REPLAYING -> receivePage(pages[incarnation])
+  /* The replay of a group below the watermark has nothing to defer. */
+  :: IS_REPLAYING && !belowWatermark[0] && pages[incarnation] > ABOVE_BOUNDARY ->
+    openGap(pages[incarnation])
+  :: IS_IN_GAP && !replaying -> fillGap()
   :: venue == 0 && incarnation < RESTARTS -> restartVenue()
   :: MUTANT == WATERMARK_BEFORE_REPLAY && IS_CLOSED && IS_UNKNOWN -> advanceWatermark()
   /* A watermark that lists the group as pending changes nothing, except in these mutants. */
@@ -187,6 +247,7 @@ inline runVenueStep() {
   :: MUTANT == ABORT_BELOW_WATERMARK && IS_FORGOTTEN -> venueAbortSent = true
   :: MUTANT == RESERVE_BELOW_WATERMARK && IS_FORGOTTEN -> voteYes()
   :: MUTANT == STALE_PAGE && IS_REPLAYING -> receivePage(pages[incarnation - 1])
+  :: MUTANT == GAP_BEFORE_FIRST_PAGE && IS_REPLAYING && phase != UNUSED -> openGap(BELOW_BOUNDARY)
   :: MUTANT == ACKNOWLEDGE_NO_FILLS && IS_UNKNOWN && commitEpochs[N - 1] != 0 ->
     state[venue] = EXECUTED
   :: else

@@ -110,6 +110,17 @@ public final class ExampleVenue implements Venue {
     execute(restoreHold(order, fills), nowNs);
   }
 
+  /** The books reopen with new quotes, so new locks need not wait for old trades. */
+  @Override
+  public boolean allowsBackfill() {
+    return true;
+  }
+
+  @Override
+  public void backfillExecution(VenueOrder order, List<Fill> fills, long nowNs) {
+    fills.forEach(fill -> tradedLots.addAndGet(fill.quantity()));
+  }
+
   private Hold restoreHold(VenueOrder order, List<Fill> fills) {
     List<LockedPart> parts = new ArrayList<>();
     for (IndexedLeg indexed : order.legs()) {

@@ -62,6 +62,24 @@ public interface Liquidity {
     execute(restore(order, fills, nowNs), nowNs);
   }
 
+  /**
+   * Returns whether the books may take new locks before they have every trade that the ledger has
+   * lost. Return true only if no such trade changes which orders rest: for example, if a restart
+   * cancels all orders. Otherwise the books could sell the same lots again.
+   */
+  default boolean allowsBackfill() {
+    return false;
+  }
+
+  /**
+   * Replaces {@link #restoreExecution} for the trades that a backfill restores, in no particular
+   * order. Newer locks and trades exist by then, so an override should leave the resting orders as
+   * they are, and only update totals such as positions.
+   */
+  default void backfillExecution(VenueOrder order, List<Fill> fills, long nowNs) {
+    restoreExecution(order, fills, nowNs);
+  }
+
   /** Returns a dense index of the book side that a taker of {@code takerSide} trades against. */
   static int toSideIndex(int symbol, Side takerSide) {
     return 2 * symbol + (takerSide == Side.BUY ? 0 : 1);

@@ -5,13 +5,13 @@ import io.leglock.participant.link.LeaderClock;
 import io.leglock.participant.link.Outbox;
 import io.leglock.participant.link.PeerPacer;
 import io.leglock.participant.link.ShardLink;
+import io.leglock.participant.lock.BackfillScheduler;
 import io.leglock.participant.lock.BallotBudget;
 import io.leglock.participant.lock.Checkpoint;
 import io.leglock.participant.lock.ConfirmBatch;
 import io.leglock.participant.lock.Lock;
 import io.leglock.participant.lock.LockTable;
 import io.leglock.participant.lock.LockTimers;
-import io.leglock.participant.lock.OpenLocks;
 import io.leglock.participant.lock.OverdueLockQueue;
 import io.leglock.participant.lock.RecentAborts;
 import io.leglock.participant.lock.ReplayScheduler;
@@ -89,6 +89,7 @@ public final class Participant implements Actor {
   private final InputBacklog backlog = new InputBacklog();
   private int lastTtlMs;
   private final ReplayScheduler replays;
+  private final BackfillScheduler backfills;
 
   /**
    * Reads the last segment of {@code log}, and restores its open locks in {@code liquidity}.
@@ -144,6 +145,7 @@ public final class Participant implements Actor {
     acceptor = new VenueAcceptor(lockTable, witnessLink, metrics);
     confirms = new ConfirmBatch(acceptor, outbox);
     replays = new ReplayScheduler(shards, nowNs);
+    backfills = new BackfillScheduler(shards, ledger, backlog, metrics);
     verdictHandler = new VerdictHandler(lockTable, metrics);
     restoreShards(
         Checkpoint.readState(log, venue, topology.shards().size(), incarnation),
@@ -158,7 +160,7 @@ public final class Participant implements Actor {
    */
   public boolean isAccepting(int shard) {
     return shards.get(shard).replay.isComplete()
-        && lockTable.hasCapacity()
+        && lockTable.hasCapacity(shards.get(shard))
         && syncDelay.getStallNs()
             <= TimeUnit.MILLISECONDS.toNanos(lastTtlMs + MAX_STALL_AFTER_TTL_MS);
   }
@@ -170,11 +172,13 @@ public final class Participant implements Actor {
 
   /**
    * Requests a page for the repair of the ledger, unless the shard's watermark is below {@code
-   * minWatermark}. The host takes the page, which this participant ignores.
+   * minWatermark} or has a gap. The host takes the page, which this participant ignores.
    */
   public void requestRepairPage(ReplayRequest request, long minWatermark, boolean isRetry) {
     VenueShardState shard = shards.get(request.shard());
-    if (shard.replay.isComplete() && shard.getLowWatermark() >= minWatermark) {
+    if (shard.replay.isComplete()
+        && !shard.finishedGroups.hasGap()
+        && shard.getLowWatermark() >= minWatermark) {
       shard.link.send(request, isRetry);
     }
   }
@@ -267,6 +271,7 @@ public final class Participant implements Actor {
     long deadlineNs = reserves.poll(nowNs);
     deadlineNs = Math.min(deadlineNs, timers.poll(shards, nowNs));
     deadlineNs = Math.min(deadlineNs, replays.poll(nowNs));
+    deadlineNs = Math.min(deadlineNs, backfills.poll(nowNs));
     if (ledger.isSegmentFull(settings.segmentBytes()) && !Checkpoint.isOversized(shards)) {
       ledger.startSegment(
           () -> Checkpoint.writeState(shards, ledger, /* includesVerdicts= */ true));
@@ -345,10 +350,11 @@ public final class Participant implements Actor {
       VenueShardState shard =
           new VenueShardState(
               index,
+              states.size(),
               new ShardLink(index, topology, outbox),
-              new OpenLocks(states.size()),
               state,
-              incarnation);
+              incarnation,
+              settings);
       shards.add(shard);
       state
           .openLocks()

@@ -67,7 +67,8 @@ class AbandonedHistoryTest extends GroupScript {
               List.of(),
               List.of(),
               true,
-              List.of());
+              List.of(),
+              0);
 
       assertThat(request.ledgerMark()).isEqualTo(new HistoryMark(77, 5_000));
       assertThatThrownBy(() -> venue.deliver(LEADER, page))

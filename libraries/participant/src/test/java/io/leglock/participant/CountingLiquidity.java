@@ -20,6 +20,8 @@ final class CountingLiquidity implements Liquidity {
   long minLimitTicks;
   int heldCount;
   int executedCount;
+  boolean allowsBackfill;
+  int backfilledCount;
 
   static List<Fill> createFills(VenueOrder order) {
     List<Fill> fills = new ArrayList<>();
@@ -52,6 +54,16 @@ final class CountingLiquidity implements Liquidity {
   public Hold restore(VenueOrder order, List<Fill> fills, long nowNs) {
     heldCount++;
     return new FixedHold(fills);
+  }
+
+  @Override
+  public boolean allowsBackfill() {
+    return allowsBackfill;
+  }
+
+  @Override
+  public void backfillExecution(VenueOrder order, List<Fill> fills, long nowNs) {
+    backfilledCount++;
   }
 
   @Override

@@ -30,7 +30,8 @@ class ReplayedAbortTest extends GroupScript {
             List.of(),
             List.of(),
             false,
-            abortedSequences));
+            abortedSequences,
+            0));
 
     assertThat(venue.readEvents(GROUP)).endsWith(LockEvent.EXPIRED);
     assertThat(venue.readEvents(GROUP + 1)).endsWith(LockEvent.IN_DOUBT);

@@ -57,6 +57,7 @@ final class ScriptedVenue {
   final Metrics metrics = new Metrics();
   ParticipantSettings settings = ParticipantSettings.DEFAULT;
   LocalDate tradeDate;
+  boolean allowsBackfill;
   int ttlMs = TTL_MS;
   Topology topology = TOPOLOGY;
   MemoryLog log;
@@ -106,6 +107,7 @@ final class ScriptedVenue {
   void restart(MemoryLog newLog) {
     log = newLog;
     liquidity = new CountingLiquidity();
+    liquidity.allowsBackfill = allowsBackfill;
     participant =
         new Participant(
             index,

@@ -42,6 +42,16 @@ record LeasedLiquidity(int venue, Liquidity books, BooleanSupplier hasLease) imp
   }
 
   @Override
+  public boolean allowsBackfill() {
+    return books.allowsBackfill();
+  }
+
+  @Override
+  public void backfillExecution(VenueOrder order, List<Fill> fills, long nowNs) {
+    books.backfillExecution(order, fills, nowNs);
+  }
+
+  @Override
   public void execute(Hold hold, long nowNs) {
     books.execute(hold, nowNs);
   }

@@ -180,7 +180,10 @@ class HistoryIdTest {
 
   private static boolean isAbandoned(ScriptedShard script, HistoryMark mark) {
     script.discardMessages();
-    script.receiveFrom(0, new ReplayRequest(0, 7, 0, ReplayRequest.FIRST_PAGE, mark, List.of()));
+    script.receiveFrom(
+        0,
+        new ReplayRequest(
+            0, 7, 0, ReplayRequest.FIRST_PAGE, mark, List.of(), ReplayRequest.MAX_SCANNED_COUNT));
     script.commitLog();
     return ((ReplayPage) script.takeVenueMessages(0).get(0)).isLedgerAbandoned();
   }

@@ -192,7 +192,13 @@ class StrandedGroupTest {
     script.receiveFrom(
         0,
         new ReplayRequest(
-            0, 5, watermark, ReplayRequest.FIRST_PAGE, HistoryMark.NONE, List.of(pendingSequence)));
+            0,
+            5,
+            watermark,
+            ReplayRequest.FIRST_PAGE,
+            HistoryMark.NONE,
+            List.of(pendingSequence),
+            ReplayRequest.MAX_SCANNED_COUNT));
     script.commitLog();
     ReplayPage page = (ReplayPage) script.takeVenueMessages(0).get(0);
     return page.executions().stream().map(Execution::sequence).toList();

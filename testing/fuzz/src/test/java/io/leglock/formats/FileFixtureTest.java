@@ -20,6 +20,7 @@ import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.participant.ledger.EntryType;
+import io.leglock.participant.ledger.LedgerGap;
 import io.leglock.participant.ledger.LedgerLineage;
 import io.leglock.participant.ledger.LedgerReader;
 import io.leglock.participant.ledger.LedgerWriter;
@@ -161,7 +162,10 @@ class FileFixtureTest {
                     writer.appendWatermark(
                         9,
                         new HistoryMark(77, 256),
-                        new WatermarkExceptions(List.of(250L), List.of(240L, 243L)));
+                        new WatermarkExceptions(List.of(250L), List.of(240L, 243L)),
+                        List.of(
+                            new LedgerGap(
+                                5, 200, List.of(3L), 11, 20, 190, List.of(7), List.of(8))));
             case VERDICT_WORD -> () -> writer.appendVerdictWord(9, 256, 0b1001);
           };
       appender.run();

@@ -19,6 +19,7 @@ enum ValueFormat {
   SHARD_ENTRY("coordinator.state.CommandBatch", "decode", null),
   SHARD_COMMAND("coordinator.state.Command", "decode", null),
   FINAL_GROUP("protocol.group.FinalGroup", "decode", null),
+  LEDGER_GAP("participant.ledger.LedgerGap", "decode", null),
   CONFIG_POLL("runtime.control.ConfigPoll", "decode", null),
   CONFIG_POLL_REPLY("runtime.control.ConfigPoll$Reply", "decode", null),
   CONFIG_ENTRY("runtime.control.ConfigEntry", "decodeBytes", "encodeBytes"),

@@ -4,6 +4,7 @@ import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupOutline;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Provenance;
 
@@ -57,6 +58,23 @@ public final class FeedEntry {
     Group.decode(in);
     Provenance provenance = Outcome.decodeWithoutFills(in).provenance();
     return provenance == null ? 0 : provenance.decidedAtMs();
+  }
+
+  /** Returns whether the group has a leg at {@code venue}. It parses with {@code outline}. */
+  public boolean hasLegAt(int venue, GroupOutline outline) {
+    Decoder in = openPayload();
+    in.readLong();
+    outline.readId(buffer, in.getPosition(), in.getRemainingByteCount());
+    for (int legIndex = outline.readVenues() - 1; legIndex >= 0; legIndex--) {
+      if (outline.getVenue(legIndex) == venue) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public int getPayloadLength() {
+    return payloadLength;
   }
 
   public FinalGroup decodeGroup() {

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.Predicate;
 
 /**
  * Reads one page of a shard's feed as stored bytes, by merging the partitions in the order of their
@@ -62,22 +63,38 @@ public final class FeedScan {
    */
   public Page readPage(long positionOffset) {
     Encoder entries = new Encoder();
+    Start next =
+        scanEntries(
+            positionOffset,
+            FeedPage.MAX_SCANNED_COUNT,
+            entry -> {
+              if (filter.accounts().contains(entry.decodeAccount())
+                  && filter.acceptsTimeAndDate(entry)) {
+                entry.copyTo(entries);
+              }
+              return entries.getLength() < FeedPage.TARGET_BYTES;
+            });
+    return new Page(FeedEntries.copyOf(entries), next);
+  }
+
+  /**
+   * Passes up to {@code maxCount} entries to {@code visitor}, until that returns false, and returns
+   * the start of the rest. It throws like {@link #readPage}.
+   */
+  public Start scanEntries(long positionOffset, int maxCount, Predicate<FeedEntry> visitor) {
     FeedEntry entry = new FeedEntry();
+    boolean hasCapacity = true;
     long nextPosition = endPosition;
     int scannedCount = 0;
     while (!scans.isEmpty() && scans.element().getPosition() < endPosition) {
       PartitionScan scan = scans.remove();
       if (!scan.isPositioned()) {
         scan.seekRecord(this::isAtOrAfterStart);
-      } else if (scannedCount++ == FeedPage.MAX_SCANNED_COUNT
-          || entries.getLength() >= FeedPage.TARGET_BYTES) {
+      } else if (scannedCount++ == maxCount || !hasCapacity) {
         nextPosition = scan.getPosition();
         break;
       } else {
-        scan.wrapRecord(entry, positionOffset);
-        if (filter.accounts().contains(entry.decodeAccount()) && filter.acceptsTimeAndDate(entry)) {
-          entry.copyTo(entries);
-        }
+        hasCapacity = visitor.test(scan.wrapRecord(entry, positionOffset));
         scan.advanceRecord();
       }
       if (scan.hasRecord()) {
@@ -86,7 +103,7 @@ public final class FeedScan {
     }
     Map<Integer, PartitionScan.Bookmark> bookmarks = new HashMap<>(start.bookmarksByEpochDay());
     scansByEpochDay.forEach((epochDay, scan) -> bookmarks.put(epochDay, scan.getBookmark()));
-    return new Page(FeedEntries.copyOf(entries), new Start(nextPosition, bookmarks));
+    return new Start(nextPosition, bookmarks);
   }
 
   /** A seek stops at {@code endPosition}, so that each bookmark is valid for every filter. */

@@ -30,8 +30,8 @@ public enum EntryType {
   /** The Paxos state of an open lock. */
   ACCEPTOR,
   /**
-   * The sequence number below which the shard's groups are forgotten, the exceptions, and the
-   * history ID.
+   * The sequence number below which the shard's groups are forgotten, the exceptions, the history
+   * ID and the {@link LedgerGap}s.
    */
   WATERMARK,
   /** In a checkpoint: a lock that an earlier entry reserved, with its {@link LockTerms}. */

@@ -131,7 +131,8 @@ public final class LedgerDecoder {
                 ? WatermarkExceptions.decode(in)
                 : WatermarkExceptions.ofUnsettled(in.readList(Decoder::readLong));
         long historyId = version >= 3 ? in.readLong() : HistoryMark.NO_HISTORY_ID;
-        visitor.onWatermark(shard, new HistoryMark(historyId, sequence), exceptions);
+        List<LedgerGap> gaps = version >= 4 ? in.readList(LedgerGap::decode) : List.of();
+        visitor.onWatermark(shard, new HistoryMark(historyId, sequence), exceptions, gaps);
       }
       case VERDICT_WORD -> visitor.onVerdictWord(shard, sequence, in.readFixedLong());
       default -> visitor.onKey(type, shard, sequence);

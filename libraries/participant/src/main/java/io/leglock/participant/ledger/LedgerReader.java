@@ -33,6 +33,8 @@ public final class LedgerReader {
 
   private final Int2ObjectHashMap<Set<Long>> tombstonesByShard = new Int2ObjectHashMap<>();
   private final Set<Integer> droppedEpochDays = new TreeSet<>();
+  private final Map<Integer, List<LedgerGap>> gapsByShard = new HashMap<>();
+  private final Set<Integer> lostEpochDays = new TreeSet<>();
   private final LedgerDecoder decoder = new LedgerDecoder(new EventVisitor());
 
   public LedgerReader(Consumer<LedgerEvent> eventConsumer) {
@@ -54,6 +56,26 @@ public final class LedgerReader {
   /** Returns the highest watermark of {@code shard} read so far, or its lowest pending group. */
   public long getWatermark(int shard) {
     return getExceptions(shard).computeLowWatermark(watermarkByShard.getOrDefault(shard, 0L));
+  }
+
+  /** Returns a sequence number of {@code shard} below which no later record has an event. */
+  long getLowestUnfinishedSequence(int shard) {
+    return gapsByShard.getOrDefault(shard, List.of()).stream()
+        .mapToLong(LedgerGap::getLowestSequence)
+        .reduce(getWatermark(shard), Math::min);
+  }
+
+  /** Returns the sum of {@link LedgerGap#getRemainingCount} after the records read so far. */
+  public long countBackfillGroups() {
+    return gapsByShard.values().stream()
+        .flatMap(List::stream)
+        .mapToLong(LedgerGap::getRemainingCount)
+        .sum();
+  }
+
+  /** Returns the dates that a shard dropped before a backfill had all their executions. */
+  Set<Integer> getLostEpochDays() {
+    return lostEpochDays;
   }
 
   /** Returns the highest watermark of each history of {@code shard} read so far. */
@@ -101,7 +123,9 @@ public final class LedgerReader {
     }
 
     @Override
-    public void onWatermark(int shard, HistoryMark mark, WatermarkExceptions exceptions) {
+    public void onWatermark(
+        int shard, HistoryMark mark, WatermarkExceptions exceptions, List<LedgerGap> gaps) {
+      gaps.forEach(gap -> lostEpochDays.addAll(gap.lostEpochDays()));
       long watermark = mark.watermark();
       watermarksByShard
           .computeIfAbsent(shard, unused -> new TreeMap<>())
@@ -110,6 +134,7 @@ public final class LedgerReader {
       if (watermark >= watermarkByShard.getOrDefault(shard, 0L)) {
         watermarkByShard.put(shard, watermark);
         exceptionsByShard.put(shard, exceptions);
+        gapsByShard.put(shard, gaps.stream().filter(gap -> !gap.isFilled()).toList());
         getTombstones(shard).removeIf(sequence -> isForgotten(shard, sequence));
       }
     }

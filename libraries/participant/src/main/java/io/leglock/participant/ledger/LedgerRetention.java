@@ -33,16 +33,31 @@ public final class LedgerRetention {
       throws IOException {
     RetainedLog log = ledger.openLog();
     try (LockedDirectory lock = LockedDirectory.open(log.getDropDirectory(), new DiskFaults())) {
+      // A drop must not make a missing segment look deleted.
+      LedgerReader reader = ledger.readEvents(event -> {});
+      requireNoLostDate(ledger, reader);
       if (!log.listDroppedDates().contains(tradeDate)) {
         exporter.exportEvents();
       }
-      // A drop must not make a missing segment look deleted.
-      for (int epochDay : ledger.readEvents(event -> {}).getDroppedEpochDays()) {
+      for (int epochDay : reader.getDroppedEpochDays()) {
         // The rewrite must keep the date of a marker that is lost.
         log.markDropped(LocalDate.ofEpochDay(epochDay));
       }
       log.markDropped(tradeDate);
       rewriteSegments(log, ledger.readDroppedEpochDays());
+    }
+  }
+
+  /** It applies to the drop of any date, because a rewrite keeps only the last watermarks. */
+  private static void requireNoLostDate(StoredLedger ledger, LedgerReader reader)
+      throws IOException {
+    Set<Integer> droppedEpochDays = ledger.readDroppedEpochDays();
+    for (int epochDay : reader.getLostEpochDays()) {
+      if (!droppedEpochDays.contains(epochDay)) {
+        throw new IOException(
+            "the shards dropped tradeDate %1$s during a backfill of %2$s, which can lack its executions: run `leglock ledger drop %1$s --accept-incomplete %2$s` first"
+                .formatted(TradeDates.formatEpochDay(epochDay), ledger.getVenueName()));
+      }
     }
   }
 

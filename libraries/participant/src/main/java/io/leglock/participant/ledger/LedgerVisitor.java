@@ -21,7 +21,8 @@ public interface LedgerVisitor {
 
   default void onAcceptor(int shard, long sequence, Acceptor acceptor) {}
 
-  default void onWatermark(int shard, HistoryMark mark, WatermarkExceptions exceptions) {}
+  default void onWatermark(
+      int shard, HistoryMark mark, WatermarkExceptions exceptions, List<LedgerGap> gaps) {}
 
   default void onVerdictWord(int shard, long firstSequence, long word) {}
 }

@@ -37,6 +37,7 @@ public final class LedgerWriter {
   private long nextClockNs = Long.MIN_VALUE;
   private int grantedTtlMs;
   private long checkpointBytes;
+  private boolean isAtomic;
   private LedgerLineage lineage = LedgerLineage.LEGACY;
 
   public LedgerWriter(
@@ -60,7 +61,7 @@ public final class LedgerWriter {
 
   /** Timestamps the entries that follow. It is not called within a checkpoint. */
   public void recordTime(long nowNs) {
-    if (batch.getLength() >= MAX_BATCH_BYTES) {
+    if (batch.getLength() >= MAX_BATCH_BYTES && !isAtomic) {
       endRecord();
     }
     if (nowNs >= nextClockNs) {
@@ -125,13 +126,25 @@ public final class LedgerWriter {
   }
 
   public void appendWatermark(int shard, HistoryMark mark, WatermarkExceptions exceptions) {
+    appendWatermark(shard, mark, exceptions, List.of());
+  }
+
+  public void appendWatermark(
+      int shard, HistoryMark mark, WatermarkExceptions exceptions, List<LedgerGap> gaps) {
     appendKey(EntryType.WATERMARK, shard, mark.watermark());
-    batch.write(exceptions).writeLong(mark.historyId());
+    batch.write(exceptions).writeLong(mark.historyId()).writeList(gaps);
   }
 
   public void appendVerdictWord(int shard, long firstSequence, long word) {
     appendKey(EntryType.VERDICT_WORD, shard, firstSequence);
     batch.writeFixedLong(word);
+  }
+
+  /** Puts the entries of {@code entryWriter} in one record, so a crash keeps all or none. */
+  public void appendAtomically(Runnable entryWriter) {
+    isAtomic = true;
+    entryWriter.run();
+    isAtomic = false;
   }
 
   /** Writes the entries of {@code stateWriter} as one record, so a crash keeps all or none. */

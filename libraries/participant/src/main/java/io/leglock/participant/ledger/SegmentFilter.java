@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class SegmentFilter implements LedgerVisitor {
   private record GroupKey(int shard, long sequence) {}
 
-  private record Watermark(HistoryMark mark, WatermarkExceptions exceptions) {}
+  private record Watermark(
+      HistoryMark mark, WatermarkExceptions exceptions, List<LedgerGap> gaps) {}
 
   boolean hasKeptGroup;
   boolean hasDroppedGroup;
@@ -52,7 +53,7 @@ final class SegmentFilter implements LedgerVisitor {
     lastWatermarks.forEach(
         (shard, watermarkById) -> {
           for (Watermark last : watermarkById.values()) {
-            getWriter().appendWatermark(shard, last.mark(), last.exceptions());
+            getWriter().appendWatermark(shard, last.mark(), last.exceptions(), last.gaps());
           }
         });
     getWriter().endRecord();
@@ -100,10 +101,11 @@ final class SegmentFilter implements LedgerVisitor {
   }
 
   @Override
-  public void onWatermark(int shard, HistoryMark mark, WatermarkExceptions exceptions) {
+  public void onWatermark(
+      int shard, HistoryMark mark, WatermarkExceptions exceptions, List<LedgerGap> gaps) {
     lastWatermarks
         .computeIfAbsent(shard, unused -> new LinkedHashMap<>())
-        .put(mark.historyId(), new Watermark(mark, exceptions));
+        .put(mark.historyId(), new Watermark(mark, exceptions, gaps));
   }
 
   @Override

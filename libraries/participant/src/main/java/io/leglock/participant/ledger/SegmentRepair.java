@@ -30,7 +30,8 @@ public final class SegmentRepair {
   /** The shards' side of a repair. */
   public interface PageSource {
     /**
-     * Blocks until the ledger's watermark of the shard is durably at least {@code minWatermark}.
+     * Blocks until the ledger's watermark of the shard is durably at least {@code minWatermark},
+     * and has no {@link LedgerGap}.
      */
     ReplayPage fetchPage(ReplayRequest request, long minWatermark) throws IOException;
   }
@@ -119,7 +120,7 @@ public final class SegmentRepair {
           rewriter.addRecord(bytes);
           reader.readRecord(new Decoder(bytes));
         });
-    Arrays.setAll(startSequences, reader::getWatermark);
+    Arrays.setAll(startSequences, reader::getLowestUnfinishedSequence);
 
     // A segment restates the highest sequence numbers no later than its first watermarks. Those are
     // in its first record, or in its last after a drop. A damaged or rebuilt segment can lack them.

@@ -32,7 +32,7 @@ public record StoredLedger(Path directory, String clusterId, int venue) {
    * What a read of all intact segments found.
    *
    * @param problem why the ledger may lack events, or null if its files are whole
-   * @param hasDamage whether a segment is damaged or missing
+   * @param hasDamage whether a segment is damaged or missing, or the ledger has a {@link LedgerGap}
    */
   public record Scan(LedgerReader reader, @Nullable String problem, boolean hasDamage) {}
 
@@ -40,13 +40,41 @@ public record StoredLedger(Path directory, String clusterId, int venue) {
     T readValue() throws IOException;
   }
 
-  /** Emits the events of all dates that are not dropped. Throws unless every segment is intact. */
+  /**
+   * Emits the events of all dates that are not dropped. Throws unless every segment is intact and
+   * the ledger has no gap.
+   */
   public LedgerReader readEvents(Consumer<LedgerEvent> eventConsumer) throws IOException {
     LedgerReader reader = createReader(eventConsumer);
     for (long segment : listSegments()) {
       readSegment(segment, reader);
     }
+    requireNoGap(reader);
     return reader;
+  }
+
+  /**
+   * Throws if the ledger has a {@link LedgerGap}. It reads only from the last checkpoint. While the
+   * venue runs, call it before {@link #listSegments}, whose segments then have every execution.
+   */
+  public void requireNoGap() throws IOException {
+    List<Long> segments = listSegments();
+    LedgerReader reader = new LedgerReader(event -> {});
+    for (int index = segments.size() - 1; index >= 0 && reader.listMarks(0).isEmpty(); index--) {
+      readSegment(segments.get(index), reader);
+    }
+    requireNoGap(reader);
+  }
+
+  private void requireNoGap(LedgerReader reader) throws IOException {
+    if (reader.countBackfillGroups() > 0) {
+      throw new IOException(describeGap(reader));
+    }
+  }
+
+  private String describeGap(LedgerReader reader) {
+    return "%s lacks executions until %s has backfilled it from %d more groups of the shards"
+        .formatted(directory, getVenueName(), reader.countBackfillGroups());
   }
 
   /** Like {@link #readEvents}, but skips what is damaged or missing. A misplaced file throws. */
@@ -56,6 +84,9 @@ public record StoredLedger(Path directory, String clusterId, int venue) {
     for (long segment : listSegments()) {
       String damage = scanSegment(segment, reader);
       problem = problem == null ? damage : problem;
+    }
+    if (problem == null && reader.countBackfillGroups() > 0) {
+      problem = describeGap(reader);
     }
     boolean hasDamage = problem != null;
     if (!hasDamage && openLog().wasEmptied()) {

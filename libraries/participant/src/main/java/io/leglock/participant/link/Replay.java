@@ -1,42 +1,38 @@
 package io.leglock.participant.link;
 
+import io.leglock.participant.ledger.LedgerGap;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
-import io.leglock.protocol.message.session.HistoryMark;
+import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Pulls from one shard the committed groups that the ledger may have lost. An old disk looks valid
- * from inside, so this runs after every start.
+ * from inside, so this runs after every start. It is complete after its last page, or once its
+ * remaining pages have become a {@link LedgerGap}.
  *
  * <p>The first page also gives the restart boundary. An earlier process of this venue may have
  * voted on, promised for or executed any group below it, whatever the ledger says.
  */
 public final class Replay {
-  private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
-
   private final ShardLink link;
-  private ReplayRequest request;
+  private final PageRequester requester;
+  private final int minPageCount;
+  private long pageCount;
+  private boolean complete;
+
+  // From the first page.
   private long endPosition;
   private long boundarySequence;
-  private boolean complete;
-  private boolean isRetry;
-  private long nextRequestNs;
+  private long feedOffset;
+  private List<Integer> droppedEpochDays = List.of();
 
-  public Replay(
-      int shard,
-      long incarnation,
-      long watermark,
-      HistoryMark ledgerMark,
-      List<Long> pendingSequences,
-      ShardLink link) {
+  public Replay(ShardLink link, ReplayRequest firstRequest, int minPageCount) {
     this.link = link;
-    this.request =
-        new ReplayRequest(
-            shard, incarnation, watermark, ReplayRequest.FIRST_PAGE, ledgerMark, pendingSequences);
+    this.requester = new PageRequester(link, firstRequest);
+    this.minPageCount = minPageCount;
   }
 
   public boolean isComplete() {
@@ -45,7 +41,7 @@ public final class Replay {
 
   /** Returns whether the shard has answered this process yet. */
   public boolean hasFirstPage() {
-    return complete || request.position() != ReplayRequest.FIRST_PAGE;
+    return pageCount > 0;
   }
 
   /** Returns whether the restart rule applies. Until the replay is complete, it applies to all. */
@@ -55,37 +51,51 @@ public final class Replay {
 
   /** Returns whether {@code page} answers the pending request of this process. */
   public boolean isExpected(ReplayPage page) {
-    return !complete
-        && page.incarnation() == request.incarnation()
-        && page.position() == request.position();
+    return !complete && requester.isExpected(page);
   }
 
   /** Moves past an expected {@code page}, whose executions the caller has applied. */
-  public void advancePast(Address sender, ReplayPage page, long nowNs) {
-    if (page.position() == ReplayRequest.FIRST_PAGE) {
+  public void advancePast(Address sender, ReplayPage page) {
+    if (pageCount++ == 0) {
       endPosition = page.endPosition();
       boundarySequence = page.nextSequence();
+      feedOffset = page.feedOffset();
+      droppedEpochDays = page.droppedEpochDays();
     }
     link.observeEpoch(page.epoch());
     complete = page.nextPosition() >= endPosition;
-    if (!complete) {
-      request =
-          new ReplayRequest(
-              request.shard(),
-              request.incarnation(),
-              request.watermark(),
-              page.nextPosition(),
-              request.ledgerMark(),
-              request.pendingSequences());
-      link.sendVia(sender, request);
-      nextRequestNs = nowNs + RETRY_INTERVAL_NS;
-    }
+    requester.advanceTo(page.nextPosition(), sender);
+  }
+
+  /**
+   * Returns whether the watermark of {@code logon} can replace the remaining pages. It then shows
+   * that each group of an earlier process is closed, is listed as pending, or has been acknowledged
+   * by this process. So those pages have nothing but closed groups that the ledger lacks.
+   */
+  public boolean canDeferPages(Logon logon) {
+    return !complete
+        && pageCount >= minPageCount
+        && logon.watermark() >= boundarySequence
+        && logon.epoch() >= link.getEpoch();
+  }
+
+  /** Completes this replay, and returns its remaining pages as the gap of the given groups. */
+  public LedgerGap deferPages(long startSequence, long endSequence, List<Long> pendingSequences) {
+    complete = true;
+    return new LedgerGap(
+        startSequence,
+        endSequence,
+        pendingSequences,
+        feedOffset,
+        requester.getPosition(),
+        endPosition,
+        droppedEpochDays,
+        List.of());
   }
 
   /** Makes the next poll send the pending request to the leader. */
   public void resetRetryTimer() {
-    isRetry = false;
-    nextRequestNs = 0;
+    requester.resetRetryTimer();
   }
 
   /**
@@ -97,11 +107,7 @@ public final class Replay {
     if (complete) {
       return Actor.NO_DEADLINE;
     }
-    if (nowNs >= nextRequestNs) {
-      link.send(request, isRetry && mayRelay);
-      isRetry = true;
-      nextRequestNs = nowNs + RETRY_INTERVAL_NS;
-    }
-    return nextRequestNs;
+    requester.trySendRequest(mayRelay, nowNs);
+    return requester.getDeadlineNs();
   }
 }

@@ -2,6 +2,7 @@ package io.leglock.participant.lock;
 
 import io.leglock.participant.ledger.EntryType;
 import io.leglock.participant.ledger.LedgerDecoder;
+import io.leglock.participant.ledger.LedgerGap;
 import io.leglock.participant.ledger.LedgerLineage;
 import io.leglock.participant.ledger.LedgerVisitor;
 import io.leglock.participant.ledger.LedgerWriter;
@@ -75,7 +76,10 @@ public final class Checkpoint implements LedgerVisitor {
   public static boolean isOversized(List<VenueShardState> shards) {
     long verdictBytes = 0;
     for (VenueShardState shard : shards) {
-      verdictBytes += shard.finishedGroups.getSizeBytes();
+      // A gap keeps its verdicts for as long as the backfill takes.
+      if (!shard.finishedGroups.hasGap() || !shard.canKeepVerdicts()) {
+        verdictBytes += shard.finishedGroups.getSizeBytes();
+      }
     }
     return verdictBytes > MAX_VERDICT_BYTES;
   }
@@ -88,7 +92,10 @@ public final class Checkpoint implements LedgerVisitor {
       List<VenueShardState> shards, LedgerWriter ledger, boolean includesVerdicts) {
     for (VenueShardState shard : shards) {
       ledger.appendWatermark(
-          shard.index, shard.finishedGroups.getMark(), shard.finishedGroups.getExceptions());
+          shard.index,
+          shard.finishedGroups.getMark(),
+          shard.finishedGroups.getExceptions(),
+          shard.finishedGroups.listGaps());
       if (includesVerdicts) {
         shard.finishedGroups.forEachWord(
             (firstSequence, word) -> ledger.appendVerdictWord(shard.index, firstSequence, word));
@@ -163,7 +170,10 @@ public final class Checkpoint implements LedgerVisitor {
   public void onTerms(EntryType type, int shard, long sequence, LockTerms terms) {
     switch (type) {
       case RESERVED, OPEN_LOCK -> getShard(shard).openLocks().put(sequence, new OpenLock(terms));
-      case RESTORED_EXECUTION -> executeGroup(shard, sequence, terms);
+      case RESTORED_EXECUTION -> {
+        getShard(shard).finishedGroups().addRestoredExecution(sequence);
+        getShard(shard).recentExecutions().addExecution(sequence, terms.order().id());
+      }
       default -> onKey(type, shard, sequence);
     }
   }
@@ -190,7 +200,11 @@ public final class Checkpoint implements LedgerVisitor {
   }
 
   @Override
-  public void onWatermark(int shard, HistoryMark mark, WatermarkExceptions exceptions) {
+  public void onWatermark(
+      int shard, HistoryMark mark, WatermarkExceptions exceptions, List<LedgerGap> gaps) {
+    getShard(shard).finishedGroups().setGaps(gaps);
+    gaps.forEach(
+        gap -> getShard(shard).recentExecutions().excludeSequencesBelow(gap.endSequence()));
     getShard(shard).finishedGroups().advanceWatermark(mark, exceptions);
     if (shardsWithWatermark.add(shard)) {
       getShard(shard).recentExecutions().excludeSequencesBelow(mark.watermark());

@@ -1,5 +1,6 @@
 package io.leglock.participant.lock;
 
+import io.leglock.participant.ledger.LedgerGap;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.message.session.WatermarkExceptions;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * on demand, because the watermark of an empty disk is far below the shard's sequence numbers.
  *
  * <p>Below the watermark, only its {@link WatermarkExceptions} are kept. So a dead peer does not
- * make this state grow.
+ * make this state grow. The verdicts within a {@link LedgerGap} stay too, so that its backfill
+ * repeats no execution.
  *
  * <p>The abort intents that this venue stores as a witness are forgotten by the same rule. Their
  * groups have no leg here, so no node asks for their verdicts.
@@ -30,6 +32,7 @@ public final class FinishedGroups {
   private final Long2ObjectHashMap<long[]> pages = new Long2ObjectHashMap<>();
   private final LongHashSet abortIntents = new LongHashSet();
   private WatermarkExceptions exceptions = WatermarkExceptions.NONE;
+  private List<LedgerGap> gaps = List.of();
   private long watermark;
   private long historyId;
   private long nextVerdictSequence;
@@ -53,6 +56,28 @@ public final class FinishedGroups {
 
   WatermarkExceptions getExceptions() {
     return exceptions;
+  }
+
+  /** Returns the unfilled gaps, oldest first. */
+  List<LedgerGap> listGaps() {
+    return gaps;
+  }
+
+  public boolean hasGap() {
+    return !gaps.isEmpty();
+  }
+
+  LedgerGap getNewestGap() {
+    return gaps.get(gaps.size() - 1);
+  }
+
+  void setGaps(List<LedgerGap> newGaps) {
+    gaps = newGaps.stream().filter(gap -> !gap.isFilled()).toList();
+  }
+
+  /** Returns whether a backfill may still bring the group's execution. */
+  boolean isInGap(long sequence) {
+    return gaps.stream().anyMatch(gap -> gap.containsSequence(sequence));
   }
 
   List<Long> listAbortIntents() {
@@ -81,6 +106,11 @@ public final class FinishedGroups {
     if (isPassed(sequence)) {
       return isForgotten(sequence) ? null : Verdict.COMMIT;
     }
+    return findStoredVerdict(sequence);
+  }
+
+  /** Returns a verdict of the ledger. Of the passed groups, only those in a gap keep theirs. */
+  @Nullable Verdict findStoredVerdict(long sequence) {
     long[] page = pages.get(sequence / GROUPS_PER_PAGE);
     if (page == null) {
       return null;
@@ -95,6 +125,20 @@ public final class FinishedGroups {
   void addVerdict(long sequence, Verdict verdict) {
     addWord(
         sequence, (verdict == Verdict.COMMIT ? COMMIT_BIT : ABORT_BIT) << getBitOffset(sequence));
+  }
+
+  /**
+   * Records an execution whose lock was lost. The position of a gap excludes a second copy of a
+   * passed group, so that needs no memory, unless a later gap has the group too.
+   */
+  void addRestoredExecution(long sequence) {
+    boolean needsVerdict = !isPassed(sequence);
+    for (LedgerGap gap : gaps) {
+      needsVerdict |= gap.isPending(sequence);
+    }
+    if (needsVerdict) {
+      addVerdict(sequence, Verdict.COMMIT);
+    }
   }
 
   /** Merges {@code word} into the word that contains {@code sequence}. */
@@ -133,9 +177,7 @@ public final class FinishedGroups {
     historyId = mark.historyId();
     exceptions = newExceptions;
     LongHashSet pendingPages = collectPendingIndexes(GROUPS_PER_PAGE);
-    pages
-        .keySet()
-        .removeIf(page -> page < watermark / GROUPS_PER_PAGE && !pendingPages.contains(page));
+    pages.keySet().removeIf(page -> !isLiveRange(page, GROUPS_PER_PAGE, pendingPages));
     abortIntents.removeIf(this::isForgotten);
   }
 
@@ -147,18 +189,33 @@ public final class FinishedGroups {
           for (int index = 0; index < WORDS_PER_PAGE; index++) {
             long firstSequence = (pageIndex * WORDS_PER_PAGE + index) * GROUPS_PER_WORD;
             if (page[index] != 0
-                && (firstSequence + GROUPS_PER_WORD > watermark
-                    || pendingWords.contains(firstSequence / GROUPS_PER_WORD))) {
+                && isLiveRange(firstSequence / GROUPS_PER_WORD, GROUPS_PER_WORD, pendingWords)) {
               consumer.accept(firstSequence, page[index]);
             }
           }
         });
   }
 
+  /**
+   * Returns whether the verdicts of range {@code index}, of {@code groupCount} groups, are kept.
+   */
+  private boolean isLiveRange(long index, int groupCount, LongHashSet pendingIndexes) {
+    long startSequence = index * groupCount;
+    long endSequence = startSequence + groupCount;
+    boolean isLive = endSequence > watermark || pendingIndexes.contains(index);
+    for (LedgerGap gap : gaps) {
+      isLive |= endSequence > gap.startSequence() && startSequence < gap.endSequence();
+    }
+    return isLive;
+  }
+
   /** Returns the indexes of the ranges of {@code groupCount} groups that have a pending one. */
   private LongHashSet collectPendingIndexes(int groupCount) {
     LongHashSet indexes = new LongHashSet();
     exceptions.pendingSequences().forEach(sequence -> indexes.add(sequence / groupCount));
+    for (LedgerGap gap : gaps) {
+      gap.pendingSequences().forEach(sequence -> indexes.add(sequence / groupCount));
+    }
     return indexes;
   }
 

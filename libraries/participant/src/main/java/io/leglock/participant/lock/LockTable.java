@@ -2,6 +2,7 @@ package io.leglock.participant.lock;
 
 import io.leglock.participant.Liquidity;
 import io.leglock.participant.ledger.EntryType;
+import io.leglock.participant.ledger.LedgerGap;
 import io.leglock.participant.ledger.LedgerWriter;
 import io.leglock.participant.ledger.LockEvent;
 import io.leglock.participant.ledger.LockTerms;
@@ -14,8 +15,10 @@ import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.message.session.WatermarkExceptions;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Acceptor;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Makes every change to a venue's durable state: in memory, in the books and in the ledger
@@ -35,6 +38,7 @@ public final class LockTable {
   final RecentAborts recentAborts;
   private final Metrics metrics;
   private final LockMetrics lockMetrics;
+  private final AtomicLong backfilledExecutions;
   private final int maxOpenLocks;
   private int grantedTtlMs = LeaseTerms.CLUSTER_TTL;
   private int openLockCount;
@@ -55,6 +59,7 @@ public final class LockTable {
     this.maxOpenLocks = maxOpenLocks;
     this.metrics = metrics;
     this.lockMetrics = new LockMetrics(metrics);
+    this.backfilledExecutions = metrics.getCounter("backfilled_executions");
     lockMetrics.openLocks.set(0);
   }
 
@@ -68,8 +73,10 @@ public final class LockTable {
     return LeaseTerms.resolveTtlMs(grantedTtlMs, reserve.getTtlMs());
   }
 
-  public boolean hasCapacity() {
-    return openLockCount < maxOpenLocks
+  /** A ledger can have a gap from a process whose books allowed one, although these do not. */
+  public boolean hasCapacity(VenueShardState shard) {
+    return (!shard.finishedGroups.hasGap() || liquidity.allowsBackfill())
+        && openLockCount < maxOpenLocks
         && termsBytes < MAX_TERMS_BYTES
         && ledger.hasSpaceForNewLocks();
   }
@@ -182,41 +189,86 @@ public final class LockTable {
 
   /** Records a trade whose lock the ledger has lost. */
   void restoreExecution(VenueShardState shard, Execution execution, long nowNs) {
+    appendRestoredExecution(shard, execution, nowNs);
+    liquidity.restoreExecution(execution.order(), execution.fills(), nowNs);
+    metrics.countEvent("execution_restored");
+  }
+
+  /** Like {@link #restoreExecution}, for a passed group. Call it within {@link #advanceGap}. */
+  void backfillExecution(VenueShardState shard, Execution execution, long nowNs) {
+    appendRestoredExecution(shard, execution, nowNs);
+    liquidity.backfillExecution(execution.order(), execution.fills(), nowNs);
+    backfilledExecutions.incrementAndGet();
+  }
+
+  private void appendRestoredExecution(VenueShardState shard, Execution execution, long nowNs) {
     LockTerms terms = new LockTerms(execution.order(), execution.fills(), List.of());
     ledger.recordTime(nowNs);
     ledger.appendTerms(EntryType.RESTORED_EXECUTION, shard.index, execution.sequence(), terms);
-    shard.finishedGroups.addVerdict(execution.sequence(), Verdict.COMMIT);
-    liquidity.restoreExecution(execution.order(), execution.fills(), nowNs);
-    metrics.countEvent("execution_restored");
+    shard.finishedGroups.addRestoredExecution(execution.sequence());
+  }
+
+  boolean allowsBackfill() {
+    return liquidity.allowsBackfill();
+  }
+
+  /** Advances the watermark to {@code mark}, below which the ledger then has {@code gap}. */
+  void openGap(
+      VenueShardState shard,
+      LedgerGap gap,
+      HistoryMark mark,
+      WatermarkExceptions exceptions,
+      long nowNs) {
+    List<LedgerGap> gaps = new ArrayList<>(shard.finishedGroups.listGaps());
+    gaps.add(gap);
+    shard.finishedGroups.setGaps(gaps);
+    applyWatermark(shard, mark, exceptions, nowNs);
+    metrics.countEvent("ledger_gap_opened");
+  }
+
+  /**
+   * Runs {@code pageApplier}, and replaces the newest gap with {@code remainingGap}. A crash keeps
+   * both or neither, since nothing else excludes a second copy of the page's executions.
+   */
+  void advanceGap(VenueShardState shard, LedgerGap remainingGap, Runnable pageApplier) {
+    FinishedGroups groups = shard.finishedGroups;
+    List<LedgerGap> gaps = new ArrayList<>(groups.listGaps());
+    gaps.set(gaps.size() - 1, remainingGap);
+    ledger.appendAtomically(pageApplier);
+    ledger.appendWatermark(shard.index, groups.getMark(), groups.getExceptions(), gaps);
+    groups.setGaps(gaps);
   }
 
   /**
    * Forgets the groups below {@code mark}. The shard's replay must be complete: every committed
    * group below the watermark has then executed here, so a lock that is still open has aborted,
-   * unless it is pending or its trade date is dropped.
+   * unless it is pending, is in a gap, or its trade date is dropped.
    */
   void advanceWatermark(
       VenueShardState shard, HistoryMark mark, WatermarkExceptions exceptions, long nowNs) {
-    long watermark = mark.watermark();
-    if (nowNs < shard.nextWatermarkNs
-        || !shard.finishedGroups.isAdvancedBy(watermark, exceptions)) {
-      return;
+    if (nowNs >= shard.nextWatermarkNs
+        && shard.finishedGroups.isAdvancedBy(mark.watermark(), exceptions)) {
+      applyWatermark(shard, mark, exceptions, nowNs);
     }
+  }
+
+  private void applyWatermark(
+      VenueShardState shard, HistoryMark mark, WatermarkExceptions exceptions, long nowNs) {
     shard.nextWatermarkNs = nowNs + WATERMARK_INTERVAL_NS;
     WatermarkExceptions merged = shard.finishedGroups.mergeExceptions(exceptions);
-    for (Lock lock : shard.openLocks.listLocksBelow(watermark)) {
+    for (Lock lock : shard.openLocks.listLocksBelow(mark.watermark())) {
       if (merged.isPending(lock.sequence)) {
         continue;
       }
       if (lock.isTradeDateDropped) {
         discardLock(lock, nowNs);
-      } else {
+      } else if (!shard.finishedGroups.isInGap(lock.sequence)) {
         metrics.countEvent("lock_released_by_watermark");
         finishLock(lock, Verdict.ABORT, nowNs);
       }
     }
     shard.finishedGroups.advanceWatermark(mark, merged);
-    ledger.appendWatermark(shard.index, mark, merged);
+    ledger.appendWatermark(shard.index, mark, merged, shard.finishedGroups.listGaps());
   }
 
   /**

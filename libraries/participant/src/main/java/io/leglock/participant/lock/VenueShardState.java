@@ -1,5 +1,6 @@
 package io.leglock.participant.lock;
 
+import io.leglock.participant.ParticipantSettings;
 import io.leglock.participant.link.Replay;
 import io.leglock.participant.link.ShardLink;
 import io.leglock.protocol.actor.Address;
@@ -13,18 +14,27 @@ import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.commit.ResolvedView;
 import io.leglock.protocol.message.session.Logon;
+import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.paxos.Ballot;
 import org.jspecify.annotations.Nullable;
 
 /** What a venue knows about one coordinator shard and its groups. */
 public final class VenueShardState {
+  /** Bounds what the gaps of all shards add to each checkpoint. */
+  private static final long MAX_GAP_VERDICT_BYTES = 32L << 20;
+
+  /** Only a start on an old disk that has a gap adds another. */
+  private static final int MAX_GAP_COUNT = 16;
+
   public final int index;
   public final ShardLink link;
   public final Replay replay;
   public final OpenLocks openLocks;
   public final FinishedGroups finishedGroups;
   final RecentExecutions recentExecutions;
+  final Backfill backfill;
+  private final int shardCount;
 
   /** The earliest time at which the next watermark is applied. */
   long nextWatermarkNs;
@@ -34,23 +44,50 @@ public final class VenueShardState {
 
   public VenueShardState(
       int index,
+      int shardCount,
       ShardLink link,
-      OpenLocks openLocks,
       Checkpoint.StoredGroups stored,
-      long incarnation) {
+      long incarnation,
+      ParticipantSettings settings) {
     this.index = index;
     this.link = link;
-    this.openLocks = openLocks;
+    this.shardCount = shardCount;
+    this.openLocks = new OpenLocks(shardCount);
     this.finishedGroups = stored.finishedGroups();
     this.recentExecutions = stored.recentExecutions();
     this.replay =
         new Replay(
-            index,
-            incarnation,
-            recentExecutions.getReplayStart(finishedGroups.getWatermark()),
-            finishedGroups.getMark(),
-            finishedGroups.getExceptions().pendingSequences(),
-            link);
+            link,
+            new ReplayRequest(
+                index,
+                incarnation,
+                recentExecutions.getReplayStart(finishedGroups.getWatermark()),
+                ReplayRequest.FIRST_PAGE,
+                finishedGroups.getMark(),
+                finishedGroups.getExceptions().pendingSequences(),
+                settings.pageGroupCount()),
+            settings.minReplayPageCount());
+    this.backfill =
+        new Backfill(index, link, finishedGroups, incarnation, settings.pageGroupCount());
+  }
+
+  /**
+   * Returns whether the rest of the replay can become a gap below the watermark of {@code logon}.
+   */
+  boolean canOpenGap(Logon logon) {
+    return replay.canDeferPages(logon)
+        && logon.watermark() > finishedGroups.getWatermark()
+        && finishedGroups.listGaps().size() < MAX_GAP_COUNT
+        && canKeepVerdicts();
+  }
+
+  boolean canKeepVerdicts() {
+    return finishedGroups.getSizeBytes() <= MAX_GAP_VERDICT_BYTES / shardCount;
+  }
+
+  /** Returns whether the ledger has the group's execution, if the shard has closed it as such. */
+  boolean isReplayed(long sequence) {
+    return replay.isComplete() && !finishedGroups.isInGap(sequence);
   }
 
   public long getLowWatermark() {

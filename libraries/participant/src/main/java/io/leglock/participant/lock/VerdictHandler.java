@@ -1,5 +1,6 @@
 package io.leglock.participant.lock;
 
+import io.leglock.participant.ledger.LedgerGap;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Execution;
@@ -9,6 +10,7 @@ import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.metrics.Metrics;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adopts the outcomes that other nodes report. Two different outcomes for a group stop the node.
@@ -68,30 +70,70 @@ public final class VerdictHandler {
             "shard %d does not have the history of its watermark %d"
                 .formatted(shard.index, shard.finishedGroups.getWatermark()));
       }
+      requireValidGaps(shard, page);
       for (Execution execution : page.executions()) {
         adoptExecution(shard, execution, nowNs);
       }
-      for (long sequence : page.abortedSequences()) {
-        Lock lock = shard.openLocks.findLock(sequence);
-        if (lock != null) {
-          metrics.countEvent("lock_released_by_replay");
-          finishLock(lock, Verdict.ABORT, nowNs);
-        }
+      applyAbortsAndDrops(shard, page, nowNs);
+      shard.replay.advancePast(sender, page);
+    } else if (shard.backfill.isExpected(page)) {
+      requireValidGaps(shard, page);
+      LedgerGap gap = shard.finishedGroups.getNewestGap().advancePast(page);
+      lockTable.advanceGap(shard, gap, () -> applyBackfillPage(shard, gap, page, nowNs));
+      shard.backfill.advanceTo(gap, sender);
+    }
+  }
+
+  private static void requireValidGaps(VenueShardState shard, ReplayPage page) {
+    for (LedgerGap gap : shard.finishedGroups.listGaps()) {
+      if (gap.feedOffset() != page.feedOffset()) {
+        throw RecentExecutions.createAbandonedException(
+            "a recovery has reordered the outcomes of shard %d, whose backfill had reached position %d of %d"
+                .formatted(shard.index, gap.position(), gap.endPosition()));
       }
-      if (!page.droppedEpochDays().isEmpty()) {
-        for (Lock lock : shard.openLocks.listLocks()) {
-          lock.isTradeDateDropped |=
-              page.droppedEpochDays().contains(lockTable.decodeTerms(lock).order().id().epochDay());
-        }
+    }
+  }
+
+  private void applyBackfillPage(
+      VenueShardState shard, LedgerGap gap, ReplayPage page, long nowNs) {
+    FinishedGroups groups = shard.finishedGroups;
+    for (Execution execution : page.executions()) {
+      long sequence = execution.sequence();
+      if (!gap.containsSequence(sequence)) {
+        continue;
       }
-      shard.replay.advancePast(sender, page, nowNs);
+      if (!groups.isPassed(sequence) || shard.openLocks.findLock(sequence) != null) {
+        adoptExecution(shard, execution, nowNs);
+      } else if (!hasSameVerdict(
+          shard, sequence, groups.findStoredVerdict(sequence), Verdict.COMMIT)) {
+        lockTable.backfillExecution(shard, execution, nowNs);
+      }
+    }
+    applyAbortsAndDrops(shard, page, nowNs);
+  }
+
+  private void applyAbortsAndDrops(VenueShardState shard, ReplayPage page, long nowNs) {
+    for (long sequence : page.abortedSequences()) {
+      Lock lock = shard.openLocks.findLock(sequence);
+      if (lock != null) {
+        metrics.countEvent("lock_released_by_replay");
+        finishLock(lock, Verdict.ABORT, nowNs);
+      }
+    }
+    if (!page.droppedEpochDays().isEmpty()) {
+      for (Lock lock : shard.openLocks.listLocks()) {
+        lock.isTradeDateDropped |=
+            lock.precedesRestart()
+                && page.droppedEpochDays()
+                    .contains(lockTable.decodeTerms(lock).order().id().epochDay());
+      }
     }
   }
 
   /**
-   * FORGOTTEN means aborted, or executed at every venue. Before the replay is complete, that may
-   * refer to an execution that this venue's disk has lost. The same holds for a dropped trade date,
-   * which no replay covers.
+   * FORGOTTEN means aborted, or executed at every venue. Before the replay is complete, and within
+   * a gap, that may refer to an execution that this venue's disk has lost. The same holds for a
+   * dropped trade date, which no replay covers.
    */
   public void onForgotten(VenueShardState shard, long sequence, long nowNs) {
     Lock lock = shard.openLocks.findLock(sequence);
@@ -102,7 +144,7 @@ public final class VerdictHandler {
       lockTable.discardLock(lock, nowNs);
       return;
     }
-    if (shard.replay.isComplete()) {
+    if (shard.isReplayed(sequence)) {
       metrics.countEvent("lock_released_by_forgotten");
       finishLock(lock, Verdict.ABORT, nowNs);
     } else {
@@ -112,9 +154,15 @@ public final class VerdictHandler {
 
   /** A watermark is FORGOTTEN for every group below it, but for its exceptions. */
   public void onWatermark(VenueShardState shard, Logon logon, long nowNs) {
+    HistoryMark mark = new HistoryMark(logon.historyId(), logon.watermark());
     if (shard.replay.isComplete()) {
-      lockTable.advanceWatermark(
-          shard, new HistoryMark(logon.historyId(), logon.watermark()), logon.exceptions(), nowNs);
+      lockTable.advanceWatermark(shard, mark, logon.exceptions(), nowNs);
+    } else if (lockTable.allowsBackfill() && shard.canOpenGap(logon)) {
+      FinishedGroups groups = shard.finishedGroups;
+      LedgerGap gap =
+          shard.replay.deferPages(
+              groups.getWatermark(), mark.watermark(), groups.getExceptions().pendingSequences());
+      lockTable.openGap(shard, gap, mark, logon.exceptions(), nowNs);
     }
   }
 
@@ -133,13 +181,19 @@ public final class VerdictHandler {
       finishLock(lock, verdict, nowNs);
       return true;
     }
-    Verdict recorded = shard.finishedGroups.findVerdict(sequence);
+    return hasSameVerdict(shard, sequence, shard.finishedGroups.findVerdict(sequence), verdict)
+        || shard.finishedGroups.isForgotten(sequence);
+  }
+
+  /** Returns false if {@code recorded} is null, and throws if it differs from {@code verdict}. */
+  private static boolean hasSameVerdict(
+      VenueShardState shard, long sequence, @Nullable Verdict recorded, Verdict verdict) {
     if (recorded != null && recorded != verdict) {
       throw new IllegalStateException(
           "received %s for shard %d, sequence %d, but the ledger has %s"
               .formatted(verdict, shard.index, sequence, recorded));
     }
-    return recorded != null || shard.finishedGroups.isForgotten(sequence);
+    return recorded != null;
   }
 
   private void finishLock(Lock lock, Verdict verdict, long nowNs) {

@@ -45,6 +45,11 @@ public final class InputBacklog {
     standingDelayNs = newDelayNs;
   }
 
+  /** Returns how long the latest measured message waited inside the venue. */
+  public long getLatestDelayNs() {
+    return delayNs;
+  }
+
   /** Returns the delay that each vote reports. */
   int getDelayMs() {
     return (int) TimeUnit.NANOSECONDS.toMillis(standingDelayNs);

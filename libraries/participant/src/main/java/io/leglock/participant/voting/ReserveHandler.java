@@ -69,7 +69,7 @@ public final class ReserveHandler {
       lock.hold.writeFills(fills.clear());
       return createYesVote(lock);
     }
-    if (!context.lockTable().hasCapacity()) {
+    if (!context.lockTable().hasCapacity(shard)) {
       // Nothing is recorded, which leaves the remaining disk space to the open locks.
       context.metrics().countEvent("reserve_over_capacity");
       return createNoVote(reserve, AbortCode.VENUE_REFUSED);

@@ -138,6 +138,11 @@ public record Diagnosis(
         "A ledger or log has a damaged or missing file, which the process's output names",
         selectNames(
             statusesByName, markets, status -> status.streamValues("damaged_log_files").sum() > 0));
+    addAlert(
+        alerts,
+        Alert.Level.WARNING,
+        "A ledger lacks old executions, which its venue is restoring from the shards",
+        listBackfills(statusesByName, markets));
     alerts.addAll(listTimeAlerts(statusesByName, markets, startTime, endTime));
     alerts.addAll(Mismatches.listAlerts(statusesByName, markets));
     alerts.sort(Comparator.comparing(Alert::level));
@@ -152,6 +157,20 @@ public record Diagnosis(
         listLocks(statusesByName, replicas, markets),
         delays,
         StageReport.listStages(statusesByName));
+  }
+
+  private static List<String> listBackfills(
+      Map<String, NodeStatus> statusesByName, Markets markets) {
+    List<String> backfills = new ArrayList<>();
+    statusesByName.forEach(
+        (name, status) -> {
+          long remainingCount = status.streamValues("backfill_remaining_groups").sum();
+          if (remainingCount > 0) {
+            backfills.add(
+                Alert.formatProcess(name, markets) + " (" + remainingCount + " groups remain)");
+          }
+        });
+    return backfills;
   }
 
   /** Names each node with each of the venues that {@code venueLister} returns for it. */

@@ -4,32 +4,31 @@ import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.leader.LeaderGroupState.Mark;
 import io.leglock.coordinator.session.VenueLink;
 import io.leglock.coordinator.state.Command;
-import io.leglock.coordinator.state.ShardState;
+import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
-import io.leglock.protocol.group.FinalGroup;
-import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
-import io.leglock.storage.archive.ArchivedGroup;
-import io.leglock.storage.archive.GroupPage;
-import io.leglock.storage.log.CorruptLogException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Gives a venue that has restarted its restart boundary and the fills that its disk may lack. */
+/**
+ * Gives a venue that has restarted its restart boundary and the fills that its disk may lack. The
+ * archive's reader scans for at most one page of each venue at a time.
+ */
 final class ReplayResponder {
-  private static final int READ_GROUPS = 1_024;
-  private static final int MAX_READS_PER_PAGE = 4;
+  private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final ShardContext context;
   private final CommandLog log;
   private final LeaderGroups groups;
-  private final Int2ObjectHashMap<PageRequest> latestRequestByVenue = new Int2ObjectHashMap<>();
+  private final Int2ObjectHashMap<VenueReplay> replayByVenue = new Int2ObjectHashMap<>();
+  private final List<VenueReplay> readingReplays = new ArrayList<>();
   private final AtomicLong scannedGroupCounter;
 
   ReplayResponder(ShardContext context, CommandLog log, LeaderGroups groups) {
@@ -54,13 +53,14 @@ final class ReplayResponder {
   }
 
   void onRequest(VenueLink link, Address route, ReplayRequest request) {
+    VenueReplay replay =
+        replayByVenue.computeIfAbsent(link.getVenue(), unused -> new VenueReplay(link));
     // A venue retransmits through every replica. The copies share one page and one epoch change.
-    PageRequest latest = latestRequestByVenue.get(link.getVenue());
+    PageRequest latest = replay.latestRequest;
     boolean isDuplicate = latest != null && latest.request.equals(request);
-    PageRequest pageRequest =
-        latest != null && isDuplicate ? latest : new PageRequest(link, request);
+    PageRequest pageRequest = latest != null && isDuplicate ? latest : new PageRequest(request);
     if (request.position() >= 0) {
-      pageRequest.sendPage(route);
+      replay.answerRequest(pageRequest, route);
     } else if (log.hasCallbackCapacity()) {
       if (!isDuplicate) {
         voidAcknowledgements(link);
@@ -70,11 +70,23 @@ final class ReplayResponder {
       }
       // The log entry proves that this leader is current. It also follows the outcome of every
       // group that was settled on a voided acknowledgement, so the replay includes those groups.
-      log.runAfterApply(() -> pageRequest.sendPage(route));
+      log.runAfterApply(() -> replay.answerRequest(pageRequest, route));
     } else {
       return;
     }
-    latestRequestByVenue.put(link.getVenue(), pageRequest);
+    replay.latestRequest = pageRequest;
+  }
+
+  /** Sends the pages whose scans have ended, and returns the deadline. */
+  long poll() {
+    for (int index = readingReplays.size() - 1; index >= 0; index--) {
+      if (!readingReplays.get(index).advanceScans()) {
+        readingReplays.remove(index);
+      }
+    }
+    return readingReplays.isEmpty()
+        ? Actor.NO_DEADLINE
+        : context.lane().getNowNs() + POLL_INTERVAL_NS;
   }
 
   private void voidAcknowledgements(VenueLink link) {
@@ -87,83 +99,77 @@ final class ReplayResponder {
     }
   }
 
-  private ReplayPage readPage(VenueLink link, ReplayRequest request) {
-    ShardState state = context.state();
-    long endPosition = state.getGroups().getReplayEnd(link.getVenue());
-    long position = request.position() >= 0 ? request.position() : computeStartPosition(request);
-    Set<Long> pendingSequences = new HashSet<>(request.pendingSequences());
-    List<Execution> executions = new ArrayList<>();
-    List<Long> abortedSequences = new ArrayList<>();
-    long byteCount = 0;
-    for (int readCount = 0;
-        readCount < MAX_READS_PER_PAGE
-            && position < endPosition
-            && executions.size() < READ_GROUPS
-            && byteCount < GroupPage.TARGET_BYTES;
-        readCount++) {
-      long startPosition = position;
-      GroupPage page =
-          context
-              .archive()
-              .readGroups(group -> group.position() >= startPosition, endPosition, READ_GROUPS);
-      for (ArchivedGroup group : page.groups()) {
-        FinalGroup archived = state.getCompletedGroups().resolveGroup(group.finalGroup());
-        long sequence = archived.sequence();
-        if ((sequence >= request.watermark() || pendingSequences.contains(sequence))
-            && archived.group().listVenues().contains(link.getVenue())) {
-          if (archived.outcome().isCommitted()) {
-            executions.add(Execution.of(context.shard(), archived, link.getVenue()));
-          } else {
-            abortedSequences.add(sequence);
-          }
-        }
-        byteCount += group.byteCount();
-      }
-      position = page.nextPosition();
-      scannedGroupCounter.addAndGet(page.groups().size());
-    }
-    return new ReplayPage(
-        context.shard(),
-        request.incarnation(),
-        request.position(),
-        position,
-        endPosition,
-        state.getNextSequence(),
-        link.getEpoch(),
-        executions,
-        context.archive().listDroppedEpochDays(),
-        state.getHistory().isAbandoned(request.ledgerMark()),
-        abortedSequences);
-  }
-
-  private long computeStartPosition(ReplayRequest request) {
-    ShardState state = context.state();
-    return request.pendingSequences().stream()
-        .map(sequence -> state.getGroups().getPendingReplayStart(sequence, request.watermark()))
-        .reduce(state.getGroups().getReplayStart(request.watermark()), Math::min);
-  }
-
   /** A request and its page, which is read from the archive once. */
-  private final class PageRequest {
+  private static final class PageRequest {
     final ReplayRequest request;
-    private final VenueLink link;
-    private @Nullable ReplayPage page;
 
-    PageRequest(VenueLink link, ReplayRequest request) {
-      this.link = link;
+    /** The routes of the copies that wait for {@link #page}. */
+    final Set<Address> routes = new LinkedHashSet<>();
+
+    @Nullable ReplayPage page;
+
+    PageRequest(ReplayRequest request) {
       this.request = request;
     }
+  }
 
-    void sendPage(Address route) {
-      if (page == null) {
-        try {
-          page = readPage(link, request);
-        } catch (CorruptLogException e) {
-          // The venue repeats its request, which the next leader answers.
-          return;
+  private record RunningScan(PageRequest pageRequest, ReplayScan scan) {}
+
+  /** The requests of one venue. One that is displaced from the queue is repeated by its venue. */
+  private final class VenueReplay {
+    private final VenueLink link;
+    @Nullable PageRequest latestRequest;
+    private @Nullable PageRequest queuedRequest;
+    private @Nullable RunningScan runningScan;
+    private @Nullable ReplayScan previousScan;
+
+    VenueReplay(VenueLink link) {
+      this.link = link;
+    }
+
+    void answerRequest(PageRequest pageRequest, Address route) {
+      if (pageRequest.page != null) {
+        link.sendThrough(route, pageRequest.page);
+        return;
+      }
+      pageRequest.routes.add(route);
+      if (runningScan == null) {
+        queuedRequest = pageRequest;
+        if (advanceScans()) {
+          readingReplays.add(this);
+        }
+      } else if (!runningScan.pageRequest().equals(pageRequest)) {
+        queuedRequest = pageRequest;
+      }
+    }
+
+    /** Returns whether a scan is still running. */
+    boolean advanceScans() {
+      while (runningScan == null ? queuedRequest != null : runningScan.scan().isDone()) {
+        if (runningScan != null) {
+          finishScan(runningScan);
+          runningScan = null;
+        } else if (queuedRequest != null) {
+          runningScan =
+              new RunningScan(
+                  queuedRequest,
+                  new ReplayScan(context, link, queuedRequest.request, previousScan));
+          queuedRequest = null;
         }
       }
-      link.sendThrough(route, page);
+      return runningScan != null;
+    }
+
+    private void finishScan(RunningScan finished) {
+      PageRequest pageRequest = finished.pageRequest();
+      ReplayPage page = finished.scan().takePage();
+      pageRequest.page = page;
+      previousScan = page == null ? null : finished.scan();
+      if (page != null) {
+        scannedGroupCounter.addAndGet(finished.scan().getScannedCount());
+        pageRequest.routes.forEach(route -> link.sendThrough(route, page));
+      }
+      pageRequest.routes.clear();
     }
   }
 }

@@ -351,7 +351,7 @@ public final class ShardLeader implements GroupListener {
             && log.isEmpty()
             && !handover.isInProgress();
     long pollDeadlineNs = isIdle ? Math.max(nextTickNs, nextHeartbeatNs) : nextTickNs;
-    return Math.min(pollDeadlineNs, log.getDeadlineNs());
+    return Math.min(Math.min(pollDeadlineNs, replay.poll()), log.getDeadlineNs());
   }
 
   private void addGroups(Watermarks watermarks) {

@@ -29,6 +29,14 @@ public final class CompletedGroups implements Encodable {
     return groupById.isEmpty();
   }
 
+  /** Returns a copy, on which another thread can call {@link #resolveGroup}. */
+  public CompletedGroups createCopy() {
+    CompletedGroups copy = new CompletedGroups();
+    copy.groupById.putAll(groupById);
+    copy.byteCountById.putAll(byteCountById);
+    return copy;
+  }
+
   /** Returns the completed form of {@code archived}, or else {@code archived}. */
   public FinalGroup resolveGroup(FinalGroup archived) {
     return groupById.isEmpty() ? archived : groupById.getOrDefault(archived.group().id(), archived);

@@ -69,6 +69,9 @@ public final class ClusterAudit {
               + ledger.directory()
               + " or its first segment is missing");
     }
+    if (replacedDisk == 0) {
+      ledger.requireNoGap();
+    }
     return LedgerSegment.listSegments(List.of(ledger)).stream()
         .<AuditInput>map(
             segment ->

@@ -51,6 +51,11 @@ public final class LedgerExporter {
       Markets markets,
       Writer out)
       throws IOException {
+    if (!skipsDamage) {
+      for (StoredLedger ledger : ledgers) {
+        ledger.requireNoGap();
+      }
+    }
     LedgerExporter exporter =
         new LedgerExporter(
             GroupJson.FACTORY.copy().setRootValueSeparator(null).createGenerator(out), markets);

@@ -122,6 +122,7 @@ final class LoadedRun {
       counters.readLoadGenerator(generator.listMetrics());
     }
     String quiescenceError = awaitQuiescence();
+    awaitBackfills();
     counters.readAllProcesses();
     checkProcesses();
     shardReplicas = fetchShardReplicas();
@@ -228,6 +229,18 @@ final class LoadedRun {
       progress.println("The cluster did not quiesce: " + e.getMessage());
       return String.valueOf(e.getMessage());
     }
+  }
+
+  /** The audit refuses a ledger that still lacks old executions. */
+  private void awaitBackfills() {
+    Duration timeout = Duration.ofMinutes(10);
+    group.beginPhase("backfill", timeout);
+    Polling.waitUntilClear(
+        timeout,
+        () -> {
+          long groupCount = (long) counters.fetchGaugeSum("leglock_backfill_remaining_groups");
+          return groupCount == 0 ? null : groupCount + " groups remain to be backfilled";
+        });
   }
 
   private void checkProcesses() {

@@ -50,7 +50,10 @@ public final class VenueProcess extends NodeProcess implements ConfigHost.Consum
     SeededRandom random = context.random();
     participantSettings =
         new ParticipantSettings(
-            (int) random.nextLogUniform(8, 1_000), random.nextLogUniform(200, 20_000));
+            (int) random.nextLogUniform(8, 1_000),
+            random.nextLogUniform(200, 20_000),
+            (int) random.nextLogUniform(1, 256),
+            random.nextInt(1, 4));
   }
 
   public VenueSettings getSettings() {

@@ -119,6 +119,15 @@ public final class Market implements Venue {
     }
   }
 
+  /** The books reopen with new orders, of which no earlier trade took any. */
+  @Override
+  public boolean allowsBackfill() {
+    return true;
+  }
+
+  @Override
+  public void backfillExecution(VenueOrder order, List<Fill> fills, long nowNs) {}
+
   @Override
   public void execute(Hold hold, long nowNs) {
     advanceTime(nowNs);

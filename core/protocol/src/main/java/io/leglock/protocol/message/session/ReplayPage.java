@@ -18,6 +18,7 @@ import java.util.List;
  * @param isLedgerAbandoned whether the request's {@code ledgerMark} is of another history
  * @param abortedSequences the venue's aborted groups in this page, whose locks need not wait for
  *     the last one
+ * @param feedOffset changes with each recovery, after which earlier positions are invalid
  */
 public record ReplayPage(
     int shard,
@@ -30,7 +31,8 @@ public record ReplayPage(
     List<Execution> executions,
     List<Integer> droppedEpochDays,
     boolean isLedgerAbandoned,
-    List<Long> abortedSequences)
+    List<Long> abortedSequences,
+    long feedOffset)
     implements ShardMessage {
   /** A recovery advances {@code nextSequence} at least this far past every group that it stores. */
   public static final long MIN_SEQUENCE_GAP = 1L << 40;
@@ -57,7 +59,8 @@ public record ReplayPage(
         executions,
         droppedEpochDays,
         false,
-        List.of());
+        List.of(),
+        0);
   }
 
   @Override
@@ -77,7 +80,8 @@ public record ReplayPage(
         .writeList(executions)
         .writeIntList(droppedEpochDays)
         .writeBoolean(isLedgerAbandoned)
-        .writeLongList(abortedSequences);
+        .writeLongList(abortedSequences)
+        .writeLong(feedOffset);
   }
 
   public static ReplayPage decode(Decoder in) {
@@ -92,6 +96,7 @@ public record ReplayPage(
         in.readList(Execution::decode),
         in.readIntList(),
         in.readBoolean(),
-        in.readList(Decoder::readLong));
+        in.readList(Decoder::readLong),
+        in.readLong());
   }
 }

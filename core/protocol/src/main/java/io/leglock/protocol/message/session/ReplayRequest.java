@@ -14,6 +14,7 @@ import java.util.List;
  * @param ledgerMark the last watermark of the ledger on which the process started
  * @param pendingSequences the groups that {@code ledgerMark} passed without an outcome, which the
  *     replay also covers
+ * @param maxScannedCount the most groups of the archive, of any venue, that the page may cover
  */
 public record ReplayRequest(
     int shard,
@@ -21,13 +22,22 @@ public record ReplayRequest(
     long watermark,
     long position,
     HistoryMark ledgerMark,
-    List<Long> pendingSequences)
+    List<Long> pendingSequences,
+    int maxScannedCount)
     implements ShardMessage {
   public static final long FIRST_PAGE = -1;
 
+  /** A shard scans no more for one page, whatever the request allows. */
+  public static final int MAX_SCANNED_COUNT = 16_384;
+
   /** For a venue whose ledger needs no check. */
   public ReplayRequest(int shard, long incarnation, long watermark, long position) {
-    this(shard, incarnation, watermark, position, HistoryMark.NONE, List.of());
+    this(shard, incarnation, watermark, position, HistoryMark.NONE, List.of(), MAX_SCANNED_COUNT);
+  }
+
+  public ReplayRequest withPosition(long newPosition) {
+    return new ReplayRequest(
+        shard, incarnation, watermark, newPosition, ledgerMark, pendingSequences, maxScannedCount);
   }
 
   @Override
@@ -42,7 +52,8 @@ public record ReplayRequest(
         .writeLong(watermark)
         .writeLong(position)
         .write(ledgerMark)
-        .writeLongList(pendingSequences);
+        .writeLongList(pendingSequences)
+        .writeInt(maxScannedCount);
   }
 
   public static ReplayRequest decode(Decoder in) {
@@ -52,6 +63,7 @@ public record ReplayRequest(
         in.readLong(),
         in.readLong(),
         HistoryMark.decode(in),
-        in.readList(Decoder::readLong));
+        in.readList(Decoder::readLong),
+        in.readInt());
   }
 }
