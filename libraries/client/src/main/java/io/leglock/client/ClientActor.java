@@ -135,7 +135,7 @@ public final class ClientActor implements Actor {
   /** Sends a query of one shard's feed. {@code queryFactory} receives each attempt's request ID. */
   public CompletableFuture<ClientReply> sendFeedQuery(
       int shard, LongFunction<ClientRequest> queryFactory, long nowNs) {
-    ClusterRequest request = new PageRequest(shard, queryFactory, nowNs + resultTimeoutNs);
+    ClusterRequest request = new FeedRequest(shard, queryFactory, nowNs + resultTimeoutNs);
     startIfWithinLimit(request, nowNs);
     return request.reply;
   }

@@ -258,14 +258,6 @@ public final class LeglockClient implements AutoCloseable {
   }
 
   /**
-   * Reads the feed of {@code tradeDate} from the shards that have not dropped it in {@code dates}.
-   */
-  public CompletableFuture<FeedBatch> readRetainedFeed(
-      String cursor, LocalDate tradeDate, TradeDateList dates) {
-    return feed.readRetainedFeed(cursor, tradeDate, dates);
-  }
-
-  /**
    * Sets the kill switch of {@code account}, or of {@link #ALL_ACCOUNTS}, on every shard. After a
    * failure only some shards may have changed, so call it again. A switch that is turned on after
    * this call began stays on, and the call then fails with CONFLICT. With no venue reachable, "on"

@@ -94,6 +94,11 @@ abstract class Request {
    */
   abstract int resolveShard(Topology topology);
 
+  /** Returns the link for the next attempt, unless the request is pinned to a node. */
+  @Nullable NodeLink selectReplica(ShardRoute route) {
+    return route.selectLink(sequence + getAttemptCount());
+  }
+
   abstract ClientRequest createMessage(long attemptId, NodeLink link, long nowNs);
 
   abstract void reportReply(ClientReply reply, long nowNs);

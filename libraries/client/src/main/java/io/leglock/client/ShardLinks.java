@@ -140,7 +140,7 @@ final class ShardLinks extends Links {
     ShardRoute route = routes.get(request.shard);
     NodeLink link =
         request.pinnedNode == ClientActor.ANY_NODE
-            ? route.selectLink(request.sequence + request.getAttemptCount())
+            ? request.selectReplica(route)
             : getReplicaLink(request.shard, request.pinnedNode);
     if (link != null && (request.needsLookup() || request.getAttemptCount() > 0)) {
       link.awaitedSinceNs = Math.min(link.awaitedSinceNs, nowNs);

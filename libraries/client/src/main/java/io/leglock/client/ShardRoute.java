@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Where one shard's requests go. */
 final class ShardRoute {
+  /** Whether the last page of the feed was full; see {@link FeedRequest}. */
+  boolean hasFeedBacklog;
+
   private List<NodeLink> replicas = List.of();
   private @Nullable NodeLink leader;
 

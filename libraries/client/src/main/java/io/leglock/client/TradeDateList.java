@@ -60,7 +60,7 @@ public final class TradeDateList {
         .toList();
   }
 
-  TradeDateStatus getShardStatus(int shard, int epochDay) {
+  public TradeDateStatus getShardStatus(int shard, int epochDay) {
     return statusesByShard.get(shard).stream()
         .filter(status -> status.epochDay() == epochDay)
         .findFirst()

@@ -2,10 +2,14 @@ package io.leglock.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.feed.FeedEntries;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.client.FeedPage;
 import io.leglock.protocol.message.client.FeedQuery;
+import io.leglock.protocol.message.client.FeedTailQuery;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PageRequestTest {
@@ -47,6 +51,29 @@ class PageRequestTest {
 
     assertThat(fixture.attempts).isNotEmpty();
     assertThat(request.reply).isCompletedExceptionally();
+  }
+
+  @Test
+  void asksOneFollowerAfterAFullPageAndOtherwiseTheLeader() {
+    FeedEntries fullPage =
+        FeedEntries.copyOf(new Encoder().writeBytes(new byte[FeedPage.TARGET_BYTES]));
+    fixture.advanceTime(100);
+
+    assertThat(Stream.of(fullPage, fullPage, FeedEntries.EMPTY, fullPage).map(this::readPage))
+        .containsExactly(0, 1, 1, 0);
+    var unused =
+        fixture.client.sendFeedQuery(0, id -> new FeedTailQuery(id, 0, 0, 0, 0, 0), fixture.nowNs);
+    assertThat(fixture.waitForAttempt().node()).isZero();
+  }
+
+  /** Returns the node that got the query. */
+  private int readPage(FeedEntries entries) {
+    var unused =
+        fixture.client.sendFeedQuery(
+            0, id -> new FeedQuery(id, 0, 1, 0, TradeDates.NONE), fixture.nowNs);
+    ClientFixture.Attempt attempt = fixture.waitForAttempt();
+    fixture.answerAttempt(attempt, id -> new FeedPage(id, 2, false, entries));
+    return attempt.node();
   }
 
   private ClientFixture.Attempt startTransfer(long durationMs) {

@@ -53,6 +53,9 @@ final class FeedReader {
       long feedOffset,
       PageListener listener) {}
 
+  /** A read of one date has no bookmarks in the other partitions, which a tail read needs. */
+  private record StartKey(long archivePosition, int epochDay) {}
+
   private record RunningRead(
       Read read, List<Integer> droppedEpochDays, CompletableFuture<FeedScan.Page> page) {}
 
@@ -63,7 +66,7 @@ final class FeedReader {
   private final Queue<Read> queuedReads = new ArrayDeque<>();
 
   /** Where the latest pages ended, oldest first. */
-  private final Map<Long, FeedScan.Start> startsByArchivePosition = new LinkedHashMap<>();
+  private final Map<StartKey, FeedScan.Start> starts = new LinkedHashMap<>();
 
   private @Nullable RunningRead runningRead;
   private long nextReadNs;
@@ -117,7 +120,7 @@ final class FeedReader {
   /** Like {@link #readPage} for all outcomes, but at once if the page continues a recent one. */
   void readTail(Requester requester, long position, long endPosition, PageListener listener) {
     if (countOutcomesAfter(position) > MAX_INLINE_DISTANCE
-        || !startsByArchivePosition.containsKey(toArchivePosition(position))) {
+        || !starts.containsKey(new StartKey(toArchivePosition(position), TradeDates.NONE))) {
       readPage(requester, FeedFilter.ALL, position, endPosition, listener);
       return;
     }
@@ -191,17 +194,16 @@ final class FeedReader {
     return new FeedScan(
         archive,
         read.filter(),
-        startsByArchivePosition.getOrDefault(archivePosition, new FeedScan.Start(archivePosition)),
+        starts.getOrDefault(
+            new StartKey(archivePosition, read.filter().epochDay()),
+            new FeedScan.Start(archivePosition)),
         read.endPosition() - read.feedOffset());
   }
 
   private void deliverPage(Read read, FeedScan.Page page) {
-    // A read of one date has no bookmarks in the other partitions, which a tail read needs.
-    if (read.filter().epochDay() == TradeDates.NONE) {
-      startsByArchivePosition.put(page.next().position(), page.next());
-    }
-    if (startsByArchivePosition.size() > MAX_START_COUNT) {
-      startsByArchivePosition.remove(startsByArchivePosition.keySet().iterator().next());
+    starts.put(new StartKey(page.next().position(), read.filter().epochDay()), page.next());
+    if (starts.size() > MAX_START_COUNT) {
+      starts.remove(starts.keySet().iterator().next());
     }
     read.listener()
         .onPage(replaceCompletedGroups(page.entries()), read.feedOffset() + page.next().position());

@@ -37,7 +37,7 @@ final class ShardFeed {
     outbox.setSyncObserver(tail);
   }
 
-  /** Any replica that has caught up serves a page that cannot be the last. */
+  /** Any replica that has caught up serves a page that is not the last. */
   void readPage(Requester requester, Grant grant, FeedQuery query, boolean isCaughtUp) {
     int epochDay = query.filter().epochDay();
     if (archive.isDropped(epochDay)) {
@@ -46,16 +46,10 @@ final class ShardFeed {
           "tradeDate " + TradeDates.formatEpochDay(epochDay) + " is dropped");
     } else if (isCaughtUp
         && reader.countOutcomesAfter(query.position()) > FeedPage.MAX_SCANNED_COUNT
-        && query.filter().sinceMs() == 0
-        && epochDay == TradeDates.NONE) {
+        && (query.filter().sinceMs() == 0 || query.position() != 0)) {
       sendPage(requester, grant, query, /* isLinearizable= */ false);
     } else {
-      // Only a leader with a quorum knows that no later outcome has been reported.
-      ShardLeader leader = leaderFinder.apply(requester);
-      if (leader != null) {
-        leader.readLinearizably(
-            requester, () -> sendPage(requester, grant, query, /* isLinearizable= */ true));
-      }
+      sendLinearizablePage(requester, grant, query);
     }
   }
 
@@ -71,6 +65,15 @@ final class ShardFeed {
     return Math.min(tail.poll(servingLeader), reader.poll());
   }
 
+  /** Only a leader with a quorum knows that no later outcome has been reported. */
+  private void sendLinearizablePage(Requester requester, Grant grant, FeedQuery query) {
+    ShardLeader leader = leaderFinder.apply(requester);
+    if (leader != null) {
+      leader.readLinearizably(
+          requester, () -> sendPage(requester, grant, query, /* isLinearizable= */ true));
+    }
+  }
+
   private void sendPage(Requester requester, Grant grant, FeedQuery query, boolean isLinearizable) {
     if (reader.countOutcomesAfter(query.position()) < 0) {
       reader.rejectPosition(requester, query.position());
@@ -82,14 +85,18 @@ final class ShardFeed {
         query.filter().restrictAccounts(AccountSet.ofReadable(grant)),
         query.position(),
         endPosition,
-        (entries, nextPosition) ->
+        (entries, nextPosition) -> {
+          boolean atEnd = nextPosition == endPosition;
+          if (atEnd && !isLinearizable && query.filter().epochDay() != TradeDates.NONE) {
+            // A repeated export must have the same pages, however far this replica lags.
+            sendLinearizablePage(requester, grant, query);
+          } else {
             outbox
                 .wrapRequester(requester)
                 .sendReply(
                     new FeedPage(
-                        query.requestId(),
-                        nextPosition,
-                        isLinearizable && nextPosition == endPosition,
-                        entries)));
+                        query.requestId(), nextPosition, atEnd && isLinearizable, entries));
+          }
+        });
   }
 }

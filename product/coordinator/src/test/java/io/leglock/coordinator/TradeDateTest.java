@@ -219,6 +219,25 @@ class TradeDateTest {
     assertThat(readSequences(0, 101_000, TradeDates.NONE)).containsExactly(4L, 5L);
   }
 
+  @Test
+  void onlyTheLastPageOfADateNeedsALeaderWithAQuorum() {
+    for (int index = 0; index < 7_000 + FeedPage.MAX_SCANNED_COUNT; index++) {
+      abortGroup("id-" + index, index < 7_000 ? DATE : null);
+    }
+
+    assertThat(script.shard.lifecycle.runMaintenance(false).waitReason()).isNull();
+    script.shard.readFeed(script.createRequester(), GRANT, new FeedQuery(1, 0, 0, 0, EPOCH_DAY));
+    assertThat(((FeedPage) script.takeMessages(CLIENT).get(0)).atEnd()).isFalse();
+
+    script.shard.readFeed(
+        script.createRequester(), GRANT, new FeedQuery(1, 0, 6_990, 0, EPOCH_DAY));
+    assertThat(script.takeMessages(CLIENT)).isEmpty();
+    script.commitLog();
+    FeedPage lastPage = (FeedPage) script.takeMessages(CLIENT).get(0);
+    assertThat(lastPage.atEnd()).isTrue();
+    assertThat(lastPage.groups()).hasSize(10);
+  }
+
   /** The clock steps back by 999 intervals after each 1,000 groups. */
   private void abortGroupsWithClockSteps(long intervalMs) {
     for (int index = 0; index < 3_000; index++) {

@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -31,21 +32,22 @@ public record ExportFile(Path path, String clusterId) {
   public void writeFiles(ContentWriter writer) throws IOException {
     DurableFiles.createPrivateDirectories(path.toAbsolutePath().resolveSibling(""));
     Path temporary = Files.createTempFile(path.toAbsolutePath().resolveSibling(""), ".", ".tmp");
+    MessageDigest digest = createDigest();
     try {
       try (OutputStream out =
-          new BufferedOutputStream(Files.newOutputStream(temporary), BUFFER_BYTES)) {
+          new BufferedOutputStream(
+              new DigestOutputStream(new SyncingOutputStream(temporary), digest), BUFFER_BYTES)) {
         writer.writeContent(out);
       }
       if (DurableFiles.exists(path) && Files.mismatch(path, temporary) >= 0) {
         throw new ClusterException(
             path + " exists with other content: move it, or use another directory");
       }
-      DurableFiles.syncPath(temporary);
       Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporary);
     }
-    AtomicFiles.writeText(getChecksumPath(), formatClusterLine() + readSummary().checksumLine());
+    AtomicFiles.writeText(getChecksumPath(), formatClusterLine() + formatChecksumLine(digest));
   }
 
   /** Returns the file's line count, or throws if its checksum or cluster does not match. */
@@ -85,8 +87,11 @@ public record ExportFile(Path path, String clusterId) {
         }
       }
     }
-    return new Summary(
-        HexFormat.of().formatHex(digest.digest()) + "  " + path.getFileName() + "\n", lineCount);
+    return new Summary(formatChecksumLine(digest), lineCount);
+  }
+
+  private String formatChecksumLine(MessageDigest digest) {
+    return HexFormat.of().formatHex(digest.digest()) + "  " + path.getFileName() + "\n";
   }
 
   private static MessageDigest createDigest() {

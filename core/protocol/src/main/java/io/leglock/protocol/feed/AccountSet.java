@@ -87,7 +87,11 @@ public final class AccountSet implements Encodable {
   }
 
   public long countAccounts() {
-    return listRanges().stream().mapToLong(range -> range.last() + 1L - range.first()).sum();
+    long accountCount = 0;
+    for (int index = 0; index < firstAccounts.length; index++) {
+      accountCount += lastAccounts[index] + 1L - firstAccounts[index];
+    }
+    return accountCount;
   }
 
   public int[] listAccounts() {
@@ -116,7 +120,9 @@ public final class AccountSet implements Encodable {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof AccountSet set && listRanges().equals(set.listRanges());
+    return other instanceof AccountSet set
+        && Arrays.equals(firstAccounts, set.firstAccounts)
+        && Arrays.equals(lastAccounts, set.lastAccounts);
   }
 
   @Override

@@ -47,9 +47,13 @@ public final class FeedEntries implements Encodable {
     }
   }
 
+  public void forEachGroup(Consumer<FinalGroup> visitor) {
+    forEachEntry(entry -> visitor.accept(entry.decodeGroup()));
+  }
+
   public List<FinalGroup> decodeGroups() {
     List<FinalGroup> groups = new ArrayList<>();
-    forEachEntry(entry -> groups.add(entry.decodeGroup()));
+    forEachGroup(groups::add);
     return groups;
   }
 

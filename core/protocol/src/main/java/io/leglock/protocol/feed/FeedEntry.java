@@ -42,9 +42,7 @@ public final class FeedEntry {
   }
 
   public int decodeAccount() {
-    Decoder in = openPayload();
-    in.readLong();
-    return in.readInt();
+    return FinalGroup.decodeAccount(openPayload());
   }
 
   public int decodeEpochDay() {

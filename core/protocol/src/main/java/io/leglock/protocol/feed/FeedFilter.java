@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public record FeedFilter(AccountSet accounts, long sinceMs, int epochDay) implements Encodable {
   public static final FeedFilter ALL = new FeedFilter(AccountSet.ALL, 0, TradeDates.NONE);
 
+  private static final int MAX_SELECTIVE_ACCOUNT_COUNT = 1_024;
+
   /** Returns a filter for all accounts. A null argument excludes nothing. */
   public static FeedFilter of(@Nullable Instant since, @Nullable LocalDate tradeDate) {
     long sinceMs =
@@ -35,6 +37,11 @@ public record FeedFilter(AccountSet accounts, long sinceMs, int epochDay) implem
   /** Returns this filter without the accounts that are not in {@code allowedAccounts}. */
   public FeedFilter restrictAccounts(AccountSet allowedAccounts) {
     return withAccounts(accounts.intersect(allowedAccounts));
+  }
+
+  /** Returns whether there are few enough accounts to look each up in an archive's index. */
+  public boolean isSelective() {
+    return accounts.countAccounts() <= MAX_SELECTIVE_ACCOUNT_COUNT;
   }
 
   /** Tests {@code entry} against all but {@code accounts}, which a caller can test faster. */

@@ -47,6 +47,12 @@ public record FinalGroup(long sequence, Group group, Outcome outcome) implements
     return GroupId.decode(in);
   }
 
+  /** Decodes an encoded final group only up to its account. */
+  public static int decodeAccount(Decoder in) {
+    in.readLong();
+    return in.readInt();
+  }
+
   public static FinalGroup decode(Decoder in) {
     return new FinalGroup(in.readLong(), Group.decode(in), Outcome.decode(in));
   }

@@ -1,6 +1,7 @@
 package io.leglock.protocol.group;
 
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between the names that users see, such as V03, and the indexes that nodes store. */
 public enum NameFormat {
@@ -13,12 +14,28 @@ public enum NameFormat {
   private final char prefix;
   private final int minDigitCount;
 
+  /** Threads may race to fill it, because strings are immutable. */
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final @Nullable String[] cachedNames = new String[4_096];
+
   NameFormat(char prefix, int minDigitCount) {
     this.prefix = prefix;
     this.minDigitCount = minDigitCount;
   }
 
   public String format(int index) {
+    if (index < 0 || index >= cachedNames.length) {
+      return createName(index);
+    }
+    String name = cachedNames[index];
+    if (name == null) {
+      name = createName(index);
+      cachedNames[index] = name;
+    }
+    return name;
+  }
+
+  private String createName(int index) {
     String digits = Integer.toString(index);
     return prefix + "0".repeat(Math.max(0, minDigitCount - digits.length())) + digits;
   }

@@ -111,6 +111,9 @@ public final class ArchiveStore implements AutoCloseable {
     merger.repeatSteps(
         () -> tryAdvanceAny(archive -> archive.repair::tryDiscardDamagedRun),
         MergeScheduler.STEP_DELAY_NS);
+    merger.repeatSteps(
+        () -> tryAdvanceAny(archive -> archive.accountIndex::tryAdvance),
+        AccountIndex.STEP_DELAY_NS);
     merger.repeatSteps(this::tryAdvanceScrub, Scrubber.STEP_DELAY_NS);
   }
 
@@ -308,6 +311,7 @@ public final class ArchiveStore implements AutoCloseable {
       archive.discardFiles();
     }
     deleteEntry(getIndexDirectory(name));
+    deleteEntry(getAccountIndexDirectory(name));
     mergeScheduler.deleteFile(getPath(name + GROUP_FILE_SUFFIX));
   }
 
@@ -368,6 +372,15 @@ public final class ArchiveStore implements AutoCloseable {
     } else {
       mergeScheduler.deleteFile(path);
     }
+  }
+
+  AccountIndex openAccountIndex(String name, GroupFile file) throws IOException {
+    return new AccountIndex(
+        getAccountIndexDirectory(name), file, this, settings.maxBatchKeyCount());
+  }
+
+  private Path getAccountIndexDirectory(String name) {
+    return getPath(name + ".accounts");
   }
 
   Path getIndexDirectory(String name) {

@@ -38,11 +38,15 @@ public final class FeedScan {
   private final Start start;
   private final long endPosition;
 
+  /** Never for a first page, since a client compares the ends of two to find old outcomes. */
+  private final boolean usesAccountIndex;
+
   /** {@code archive} must have every outcome below {@code endPosition}. */
   public FeedScan(ShardArchive archive, FeedFilter filter, Start start, long endPosition) {
     this.filter = filter;
     this.start = start;
     this.endPosition = endPosition;
+    usesAccountIndex = start.position() > 0 && filter.isSelective();
     archive.forEachPartition(
         (epochDay, partition) -> {
           PartitionScan.Bookmark bookmark =
@@ -66,7 +70,7 @@ public final class FeedScan {
     Start next =
         scanEntries(
             positionOffset,
-            FeedPage.MAX_SCANNED_COUNT,
+            usesAccountIndex ? FeedPage.MAX_INDEXED_SCANNED_COUNT : FeedPage.MAX_SCANNED_COUNT,
             entry -> {
               if (filter.accounts().contains(entry.decodeAccount())
                   && filter.acceptsTimeAndDate(entry)) {
@@ -79,7 +83,8 @@ public final class FeedScan {
 
   /**
    * Passes up to {@code maxCount} entries to {@code visitor}, until that returns false, and returns
-   * the start of the rest. It throws like {@link #readPage}.
+   * the start of the rest. The entries include those that the filter selects. It throws like {@link
+   * #readPage}.
    */
   public Start scanEntries(long positionOffset, int maxCount, Predicate<FeedEntry> visitor) {
     FeedEntry entry = new FeedEntry();
@@ -93,7 +98,7 @@ public final class FeedScan {
       } else if (scannedCount++ == maxCount || !hasCapacity) {
         nextPosition = scan.getPosition();
         break;
-      } else {
+      } else if (!usesAccountIndex || !scan.trySkipBlocks(filter.accounts())) {
         hasCapacity = visitor.test(scan.wrapRecord(entry, positionOffset));
         scan.advanceRecord();
       }
@@ -102,7 +107,9 @@ public final class FeedScan {
       }
     }
     Map<Integer, PartitionScan.Bookmark> bookmarks = new HashMap<>(start.bookmarksByEpochDay());
-    scansByEpochDay.forEach((epochDay, scan) -> bookmarks.put(epochDay, scan.getBookmark()));
+    for (Map.Entry<Integer, PartitionScan> scan : scansByEpochDay.entrySet()) {
+      bookmarks.put(scan.getKey(), scan.getValue().getBookmark(nextPosition));
+    }
     return new Start(nextPosition, bookmarks);
   }
 

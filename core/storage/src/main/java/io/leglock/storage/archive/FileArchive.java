@@ -28,6 +28,7 @@ final class FileArchive implements OutcomeArchive {
   final Scrubber scrubber;
   final PartitionRepair repair;
   final GroupFile file;
+  final AccountIndex accountIndex;
 
   private final String name;
   private final ArchiveStore store;
@@ -63,6 +64,7 @@ final class FileArchive implements OutcomeArchive {
     repair = new PartitionRepair(store, store.getCopier(shard), file, runs, index);
     recovered = runs.getPrefix();
     hasJoinedMarker = store.getJoinedMarker(name).exists();
+    accountIndex = store.openAccountIndex(name, file);
     store.mergeScheduler.addRunSet(runs);
     if (!file.isCreated()) {
       // The creation takes two syncs, for which the owner's thread must not wait.
@@ -369,7 +371,8 @@ final class FileArchive implements OutcomeArchive {
 
   private void closeRuns() throws IOException {
     repair.close();
-    try (runs) {
+    try (runs;
+        accountIndex) {
       store.mergeScheduler.removeRunSet(runs);
     }
   }

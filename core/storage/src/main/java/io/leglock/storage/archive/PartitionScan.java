@@ -1,6 +1,7 @@
 package io.leglock.storage.archive;
 
 import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.feed.AccountSet;
 import io.leglock.protocol.feed.FeedEntry;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -35,6 +36,12 @@ public final class PartitionScan {
   /** Whether a record has had feed keys, as all later ones then do. */
   private boolean hasKeys;
 
+  /** The block that the account index has last selected. */
+  private long selectedBlock = -1;
+
+  /** Where the skip to the current record started, or null if the scan did not skip to it. */
+  private @Nullable Bookmark skipStart;
+
   PartitionScan(FileArchive archive, RecordCursor.ByteSource source, Bookmark start) {
     this.archive = archive;
     this.source = source;
@@ -58,8 +65,28 @@ public final class PartitionScan {
     return position;
   }
 
-  Bookmark getBookmark() {
-    return new Bookmark(recordIndex, offset, position);
+  /** Returns a bookmark that no record from {@code nextPosition} on precedes, of any account. */
+  Bookmark getBookmark(long nextPosition) {
+    return skipStart != null && position > nextPosition
+        ? skipStart
+        : new Bookmark(recordIndex, offset, position);
+  }
+
+  /** Skips the blocks without a record of {@code accounts}, and returns whether there were any. */
+  boolean trySkipBlocks(AccountSet accounts) {
+    if (recordIndex / AccountIndex.BLOCK_RECORD_COUNT == selectedBlock) {
+      return false;
+    }
+    AccountIndex.BlockStart target =
+        archive.accountIndex.findSkipTarget(accounts, recordIndex, recordCount);
+    if (target != null) {
+      skipStart = getBookmark(position);
+      recordIndex = target.recordIndex();
+      offset = target.offset();
+      openCursor();
+    }
+    selectedBlock = recordIndex / AccountIndex.BLOCK_RECORD_COUNT;
+    return target != null;
   }
 
   /**
@@ -93,6 +120,7 @@ public final class PartitionScan {
 
   void advanceRecord() {
     RecordCursor openCursor = Objects.requireNonNull(cursor);
+    skipStart = null;
     recordIndex++;
     offset = openCursor.getOffset();
     position++;

@@ -37,6 +37,10 @@ public final class ClientOptions {
     return cluster.getDirectory();
   }
 
+  String readClusterId() {
+    return getDirectory().readConfig().clusterId();
+  }
+
   /** Waits for the cluster, so that connecting uses none of a group's start timeout. */
   public LeglockClient connectClient() throws IOException {
     ClusterDirectory directory = cluster.getDirectory();

@@ -2,6 +2,7 @@ package io.leglock.cli.trade;
 
 import io.leglock.client.FeedBatch;
 import io.leglock.client.LeglockClient;
+import io.leglock.protocol.feed.FeedFilter;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.validation.FieldChecks;
 import java.io.FileDescriptor;
@@ -11,7 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,13 +23,16 @@ import picocli.CommandLine.Option;
 /** Prints the outcome feed. */
 @Command(name = "feed", description = "Prints the outcomes of the token's accounts as JSON Lines.")
 public final class FeedCommand implements Callable<Integer> {
+  private static final int GROUPS_PER_TASK = 2_048;
+  private static final long SAVE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
   @Mixin private ClientOptions options = new ClientOptions();
   @Mixin private TradeDateOption tradeDate = new TradeDateOption();
 
   @Option(
       names = "--cursor-file",
       paramLabel = "FILE",
-      description = "Resumes from this file if it exists, and updates it after each batch.")
+      description = "Resumes from this file if it exists, and updates it behind the output.")
   private @Nullable Path cursorFile;
 
   @Option(names = "--follow", description = "Keeps waiting for new outcomes.")
@@ -38,46 +44,65 @@ public final class FeedCommand implements Callable<Integer> {
       description = "Omits the outcomes decided before this time, such as 2027-01-08T14:30:00Z.")
   private @Nullable String since;
 
+  private String savedCursor = LeglockClient.FIRST_CURSOR;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    String cursor =
-        cursorFile == null || Files.notExists(cursorFile)
-            ? LeglockClient.FIRST_CURSOR
-            : Files.readString(cursorFile).strip();
+    if (cursorFile != null && !Files.notExists(cursorFile)) {
+      savedCursor = Files.readString(cursorFile).strip();
+    }
     Instant sinceTime = since == null ? null : FieldChecks.parseTime("--since", since);
     LocalDate date = tradeDate.parseDate();
-    try (LeglockClient client = options.connectClient()) {
-      FileOutputStream stdout = new FileOutputStream(FileDescriptor.out);
+    FileOutputStream stdout = new FileOutputStream(FileDescriptor.out);
+    try (LeglockClient client = options.connectClient();
+        OutcomeWriter writer = new OutcomeWriter(client, stdout)) {
       FeedOutput output = new FeedOutput(stdout, Path.of("/dev/stdout"));
-      ResultPrinter printer = new ResultPrinter(client, stdout);
       if (follow) {
-        try (FeedFollower follower = new FeedFollower(client, cursor, sinceTime, date)) {
+        try (FeedFollower follower = new FeedFollower(client, savedCursor, sinceTime, date)) {
           while (true) {
-            cursor = printBatch(follower.takeBatch(), cursor, printer, output);
+            printBatch(follower.takeBatch(), writer, output);
           }
         }
       }
-      FeedBatch batch;
-      do {
-        batch = ClientOptions.awaitReply(client.readFeed(cursor, sinceTime, date));
-        cursor = printBatch(batch, cursor, printer, output);
-      } while (!batch.atEnd());
+      FeedFilter filter = FeedFilter.of(sinceTime, date);
+      printPages(
+          new FeedPages(client, options.readClusterId(), savedCursor, filter, shard -> true),
+          writer,
+          output);
       return 0;
     }
   }
 
-  /** Returns the cursor of {@code batch}. */
-  private String printBatch(
-      FeedBatch batch, String savedCursor, ResultPrinter printer, FeedOutput output)
+  private void printBatch(FeedBatch batch, OutcomeWriter writer, FeedOutput output)
       throws IOException {
-    for (FinalGroup entry : batch.groups()) {
-      printer.printGroup(entry.group(), entry.outcome());
+    List<FinalGroup> groups = batch.groups();
+    for (int start = 0; start < groups.size(); start += GROUPS_PER_TASK) {
+      List<FinalGroup> part =
+          groups.subList(start, Math.min(groups.size(), start + GROUPS_PER_TASK));
+      writer.addBatch(part::forEach);
     }
-    // The cursor is saved after the output, so an interruption repeats a batch but loses none.
-    printer.flushOutput();
-    if (cursorFile != null && !batch.cursor().equals(savedCursor)) {
-      output.saveCursor(cursorFile, batch.cursor());
+    saveProgress(batch.cursor(), writer, output);
+  }
+
+  private void printPages(FeedPages pages, OutcomeWriter writer, FeedOutput output)
+      throws IOException {
+    long lastSaveNs = System.nanoTime();
+    while (pages.hasNextPage()) {
+      writer.addBatch(pages.takePage()::forEachGroup);
+      if (!pages.hasNextPage() || System.nanoTime() - lastSaveNs >= SAVE_INTERVAL_NS) {
+        saveProgress(pages.formatCursor(), writer, output);
+        lastSaveNs = System.nanoTime();
+      }
     }
-    return batch.cursor();
+  }
+
+  /** The cursor is saved after the output, so an interruption repeats outcomes but loses none. */
+  private void saveProgress(String cursor, OutcomeWriter writer, FeedOutput output)
+      throws IOException {
+    writer.flushBatches();
+    if (cursorFile != null && !cursor.equals(savedCursor)) {
+      output.saveCursor(cursorFile, cursor);
+      savedCursor = cursor;
+    }
   }
 }

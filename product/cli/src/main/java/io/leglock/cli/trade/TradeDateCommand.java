@@ -1,7 +1,6 @@
 package io.leglock.cli.trade;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.leglock.client.FeedBatch;
 import io.leglock.client.LeglockClient;
 import io.leglock.client.TradeDateList;
 import io.leglock.operations.ClusterException;
@@ -9,7 +8,7 @@ import io.leglock.operations.ExportFile;
 import io.leglock.operations.Polling;
 import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.cluster.TradeDateStatus.State;
-import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.feed.FeedFilter;
 import io.leglock.protocol.group.TradeDates;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -17,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -93,7 +91,7 @@ public final class TradeDateCommand {
       TradeDateStatus status = requireFinished(dates.getStatus(date));
       boolean isRemainder = dates.isPartlyDropped(date);
       ExportFile export = getExportFile(target, outputDirectory, date, isRemainder);
-      export.writeFiles(out -> writeOutcomes(client, date, dates, out));
+      export.writeFiles(out -> writeOutcomes(client, export.clusterId(), date, dates, out));
       if (isRemainder) {
         System.err.println(
             "Some shards have dropped "
@@ -139,26 +137,28 @@ public final class TradeDateCommand {
     }
   }
 
+  /** Omits the shards that have dropped {@code date}. */
   private static void writeOutcomes(
-      LeglockClient client, LocalDate date, TradeDateList dates, OutputStream out)
+      LeglockClient client, String clusterId, LocalDate date, TradeDateList dates, OutputStream out)
       throws IOException {
+    FeedFilter filter = FeedFilter.of(null, date);
     boolean isRemainder = dates.isPartlyDropped(date);
-    ResultPrinter printer = new ResultPrinter(client, out);
-    long outcomeCount = 0;
-    FeedBatch batch = new FeedBatch(List.of(), LeglockClient.FIRST_CURSOR, false);
-    while (!batch.atEnd()) {
-      batch =
-          ClientOptions.awaitReply(
-              isRemainder
-                  ? client.readRetainedFeed(batch.cursor(), date, dates)
-                  : client.readFeed(batch.cursor(), null, date));
-      for (FinalGroup entry : batch.groups()) {
-        printer.printGroup(entry.group(), entry.outcome());
+    FeedPages pages =
+        new FeedPages(
+            client,
+            clusterId,
+            LeglockClient.FIRST_CURSOR,
+            filter,
+            shard ->
+                !isRemainder
+                    || dates.getShardStatus(shard, filter.epochDay()).state() != State.DROPPED);
+    try (OutcomeWriter writer = new OutcomeWriter(client, out)) {
+      while (pages.hasNextPage()) {
+        writer.addBatch(pages.takePage()::forEachGroup);
       }
-      outcomeCount += batch.groups().size();
+      requireAllOutcomes(
+          date, dates.countRetainedOutcomes(date), writer.flushBatches(), "the token can read");
     }
-    printer.flushOutput();
-    requireAllOutcomes(date, dates.countRetainedOutcomes(date), outcomeCount, "the token can read");
   }
 
   private static TradeDateList fetchDates(LeglockClient client) {
@@ -170,7 +170,7 @@ public final class TradeDateCommand {
       Target target, Path directory, LocalDate date, boolean isRemainder) {
     return new ExportFile(
         directory.resolve(date + (isRemainder ? ".remaining.jsonl" : ".outcomes.jsonl")),
-        target.options.getDirectory().readConfig().clusterId());
+        target.options.readClusterId());
   }
 
   private static @Nullable String findUnfinishedWork(TradeDateStatus status) {

@@ -87,6 +87,8 @@ final class FixConnection extends SimpleChannelInboundHandler<String> {
         rejectLogon(text, String.valueOf(e.getMessage()));
         return;
       }
+      // A drop copy starts after this Logon, and not at the first timer.
+      scheduleBacklog();
     }
     session.receiveMessage(text, readGate.getArrivalNs());
   }

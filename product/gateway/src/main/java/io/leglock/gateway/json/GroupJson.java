@@ -17,6 +17,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.core.io.SerializedString;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.FillTotal;
@@ -63,6 +64,17 @@ public final class GroupJson {
   /** Always has three decimal places, so that times sort as text. */
   private static final DateTimeFormatter TIME_FORMAT =
       new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+
+  // The names that each leg repeats are encoded once, since an export writes millions.
+  private static final SerializedString VENUE = new SerializedString("venue");
+  private static final SerializedString SYMBOL = new SerializedString("symbol");
+  private static final SerializedString SIDE = new SerializedString("side");
+  private static final SerializedString QUANTITY = new SerializedString("quantity");
+  private static final SerializedString LIMIT_PRICE = new SerializedString("limitPrice");
+  private static final SerializedString FILLED_QUANTITY = new SerializedString("filledQuantity");
+  private static final SerializedString AVERAGE_PRICE = new SerializedString("averagePrice");
+  private static final SerializedString PRICE = new SerializedString("price");
+  private static final SerializedString FILLS = new SerializedString("fills");
 
   private GroupJson() {}
 
@@ -321,12 +333,17 @@ public final class GroupJson {
       }
       Leg leg = group.legs().get(legIndex);
       out.writeStartObject();
-      out.writeStringField("venue", markets.formatVenue(leg.venue()));
-      out.writeStringField("symbol", markets.formatSymbol(leg));
-      out.writeStringField("side", leg.side().name());
-      out.writeNumberField("quantity", markets.getQuantity(leg));
+      out.writeFieldName(VENUE);
+      out.writeString(markets.formatVenue(leg.venue()));
+      out.writeFieldName(SYMBOL);
+      out.writeString(markets.formatSymbol(leg));
+      out.writeFieldName(SIDE);
+      out.writeString(leg.side().name());
+      out.writeFieldName(QUANTITY);
+      writeQuantity(out, markets.getQuantity(leg));
       if (!(details.isUnpriced(legIndex) && group.isNetPriced(leg))) {
-        out.writeStringField("limitPrice", markets.getLimitPrice(leg).toPlainString());
+        out.writeFieldName(LIMIT_PRICE);
+        writePrice(out, markets.getLimitPrice(leg));
       }
       if (fills != null) {
         writeFills(out, legIndex, fills);
@@ -339,19 +356,38 @@ public final class GroupJson {
   private static void writeFills(JsonGenerator out, int legIndex, List<Fill> fills)
       throws IOException {
     FillTotal total = FillTotal.sumLegFills(fills, legIndex);
-    out.writeNumberField("filledQuantity", total.quantity());
+    out.writeFieldName(FILLED_QUANTITY);
+    writeQuantity(out, total.quantity());
     if (total.fillCount() > 0) {
-      out.writeStringField("averagePrice", total.computeAveragePrice().toPlainString());
+      out.writeFieldName(AVERAGE_PRICE);
+      writePrice(out, total.computeAveragePrice());
     }
-    out.writeArrayFieldStart("fills");
+    out.writeFieldName(FILLS);
+    out.writeStartArray();
     for (Fill fill : fills) {
       if (fill.legIndex() == legIndex) {
         out.writeStartObject();
-        out.writeNumberField("quantity", fill.getQuantity());
-        out.writeStringField("price", fill.getPrice().toPlainString());
+        out.writeFieldName(QUANTITY);
+        writeQuantity(out, fill.getQuantity());
+        out.writeFieldName(PRICE);
+        writePrice(out, fill.getPrice());
         out.writeEndObject();
       }
     }
     out.writeEndArray();
+  }
+
+  /** {@code toString} is faster, and uses no exponent at these scales. */
+  private static void writePrice(JsonGenerator out, BigDecimal price) throws IOException {
+    out.writeString(
+        price.scale() >= 0 && price.scale() <= 6 ? price.toString() : price.toPlainString());
+  }
+
+  private static void writeQuantity(JsonGenerator out, BigDecimal quantity) throws IOException {
+    if (quantity.scale() == 0 && quantity.precision() <= 18) {
+      out.writeNumber(quantity.longValue());
+    } else {
+      out.writeNumber(quantity);
+    }
   }
 }

@@ -29,6 +29,9 @@ final class ShardHistory {
 
   private static final int MAX_DEFERRAL_COUNT = 64;
 
+  /** Separate reads of this many average accounts cost about as much as a scan of all outcomes. */
+  private static final int MIN_CROWD_SIZE = 16;
+
   /** Keeps a query far below the size of a request frame. */
   private static final int MAX_RANGE_COUNT = 1_024;
 
@@ -107,17 +110,36 @@ final class ShardHistory {
       return;
     }
     Waiter first = selectWaiter(waiters);
-    List<Waiter> members =
-        waiters.stream()
-            .filter(
-                waiter -> waiter.equals(first) || waiter.canJoin(first, FeedPage.MAX_SCANNED_COUNT))
-            .toList();
+    List<Waiter> members = selectMembers(first, waiters);
     FeedFilter filter = first.filter.withAccounts(uniteAccounts(members));
     isReading = true;
     var unused =
         client
             .sendQuery(shard, requestId -> new FeedQuery(requestId, shard, first.position, filter))
             .whenComplete((reply, failure) -> onAnswer(first, members, (FeedPage) reply, failure));
+  }
+
+  /**
+   * Returns the waiters that share the page of {@code first}. They then advance together, so a
+   * reader that the account index serves shares its page with other accounts only in a crowd.
+   */
+  private static List<Waiter> selectMembers(Waiter first, List<Waiter> waiters) {
+    List<Waiter> neighbors =
+        waiters.stream()
+            .filter(
+                waiter -> waiter.equals(first) || waiter.canJoin(first, FeedPage.MAX_SCANNED_COUNT))
+            .toList();
+    if (neighbors.stream().filter(waiter -> waiter.filter.isSelective()).count()
+        >= MIN_CROWD_SIZE) {
+      return neighbors;
+    }
+    return neighbors.stream()
+        .filter(
+            waiter ->
+                first.filter.isSelective()
+                    ? waiter.filter.equals(first.filter)
+                    : !waiter.filter.isSelective())
+        .toList();
   }
 
   /** Returns a set with at least the accounts of {@code members}, who each filter the page. */

@@ -2,6 +2,7 @@ package io.leglock.gateway.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.protocol.feed.AccountSet;
 import io.leglock.protocol.feed.FeedEntries;
 import io.leglock.protocol.feed.FeedFilter;
 import io.leglock.protocol.message.client.ClientReply;
@@ -36,6 +37,23 @@ class ShardHistoryTest {
     assertThat(other).isCompleted();
     assertThat(flood.stream().filter(CompletableFuture::isCompletedExceptionally).count())
         .isEqualTo(ShardHistory.MAX_WAITER_COUNT / 2);
+  }
+
+  @Test
+  void aReaderOfOneAccountDoesNotAdvanceAtThePaceOfAReaderOfAll() {
+    var unused = readPage("earlier");
+    FeedFilter oneAccount = FeedFilter.ALL.withAccounts(AccountSet.ofAccount(7));
+    List<CompletableFuture<ShardHistory.Page>> pages =
+        Stream.of(FeedFilter.ALL, oneAccount, FeedFilter.ALL, oneAccount)
+            .map(filter -> history.readPage("token", 1, filter, /* isShared= */ true))
+            .toList();
+    for (long nextPosition : List.of(2, 100, 1_000_000)) {
+      openQueries.remove().complete(new FeedPage(0, nextPosition, false, FeedEntries.EMPTY));
+    }
+
+    assertThat(pages)
+        .extracting(page -> page.join().nextPosition())
+        .containsExactly(100L, 1_000_000L, 100L, 1_000_000L);
   }
 
   private CompletableFuture<ShardHistory.Page> readPage(String tokenName) {

@@ -21,8 +21,11 @@ public record FeedPage(long requestId, long nextPosition, boolean atEnd, FeedEnt
   /** A page ends with the outcome that reaches this size. */
   public static final int TARGET_BYTES = 256 << 10;
 
-  /** A page also ends after this many outcomes, including those that its filter omits. */
+  /** A page also ends after reading this many outcomes, including those that its filter omits. */
   public static final int MAX_SCANNED_COUNT = 16_384;
+
+  /** The same for a page that uses the account index, which reads a block for each outcome. */
+  public static final int MAX_INDEXED_SCANNED_COUNT = 8 * MAX_SCANNED_COUNT;
 
   public FeedPage(long requestId, long nextPosition, boolean atEnd, List<FinalGroup> groups) {
     this(requestId, nextPosition, atEnd, FeedEntries.ofGroups(groups));
