@@ -60,6 +60,11 @@ public final class Preload {
   /** The decision times are those of this rate, and end at the start of the preload. */
   private static final int GROUPS_PER_MS = 150;
 
+  /** Each shard has this many groups of the last account, at equal distances. */
+  private static final int RARE_GROUP_COUNT = 17;
+
+  private static final int FIRST_VENUE = Integer.getInteger("firstVenue", 0);
+
   private final Workload workload = ScenarioReader.readFile(Path.of("scenarios/peak.yaml"), Map.of()).workload();
   private final long endMs = System.currentTimeMillis();
   private final int shardCount;
@@ -119,7 +124,7 @@ public final class Preload {
   private byte[] fillArchive(ShardArchive archive, int shard) throws InterruptedException {
     ShardState state = new ShardState(archive, 1_024, new Metrics());
     SplittableRandom random = new SplittableRandom(-1L - shard);
-    GroupSampler sampler = new GroupSampler(workload, venueCount, random);
+    GroupSampler sampler = new GroupSampler(workload, venueCount - FIRST_VENUE, random);
     for (long sequence = 0; sequence < shardGroupCount; ) {
       List<Command> commands = new ArrayList<>();
       for (long end = Math.min(shardGroupCount, sequence + BATCH_GROUP_COUNT); sequence < end; sequence++) {
@@ -149,11 +154,18 @@ public final class Preload {
   private Group drawGroup(GroupSampler sampler, SplittableRandom random, int shard, long sequence) {
     Group group = sampler.drawGroup();
     LocalDate tradeDate = tradeDates.isEmpty() ? null : tradeDates.get((int) (sequence * tradeDates.size() / shardGroupCount));
+    int rareAccount = workload.accountCount() - 1;
+    long rareDistance = shardGroupCount / RARE_GROUP_COUNT + 1;
+    int account = sequence % rareDistance == rareDistance / 2 ? rareAccount : Math.min(group.id().account(), rareAccount - 1);
     GroupId id;
     do {
-      id = GroupId.ofUuid(group.id().account(), new UUID(random.nextLong(), random.nextLong())).withTradeDate(tradeDate);
+      id = GroupId.ofUuid(account, new UUID(random.nextLong(), random.nextLong())).withTradeDate(tradeDate);
     } while (id.computeShard(shardCount) != shard);
-    return group.withId(id);
+    List<Leg> legs = new ArrayList<>();
+    for (Leg leg : group.legs()) {
+      legs.add(new Leg(FIRST_VENUE + leg.venue(), leg.symbol(), leg.side(), leg.quantity(), leg.limitTicks()));
+    }
+    return new Group(id, legs);
   }
 
   private static List<Fill> drawFills(Group group, SplittableRandom random) {
