@@ -5,17 +5,17 @@ import io.leglock.protocol.actor.Address.Role;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.MalformedDataException;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import java.util.List;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One established TCP or Unix socket connection, on the thread of its host. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close reaches exceptionCaught.
-final class Connection extends ByteToMessageDecoder {
+final class Connection extends ChannelInboundHandlerAdapter {
   /** Up to this much deferred input, reading on costs less than two changes of the selector. */
   private static final int MAX_DEFERRED_INPUT_BYTES = 4 * 1024;
 
@@ -38,6 +38,9 @@ final class Connection extends ByteToMessageDecoder {
 
   /** The rest of a client's frame that took too long to handle at once. */
   private byte @Nullable [] deferredMessages;
+
+  /** An incomplete frame, or frames that wait for client budget. Null while there are none. */
+  private @Nullable ByteBuf pendingInput;
 
   private long lastPartialInputNs;
   private boolean isInputDeferred;
@@ -91,26 +94,45 @@ final class Connection extends ByteToMessageDecoder {
     return activity.getAgeMs();
   }
 
-  @Override
-  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+  /** Consumes plaintext. {@code input} is valid only during the call. */
+  void handleInput(ByteBuf input) {
     activity.onBytesReceived();
     router.readPacer.countRead();
-    if (!isInputDeferred) {
-      readFrames(input);
+    if (pendingInput != null) {
+      pendingInput.writeBytes(input);
+      if (!isInputDeferred) {
+        readPendingFrames();
+      }
+    } else {
+      if (!isInputDeferred) {
+        readFrames(input);
+      }
+      if (input.isReadable()) {
+        pendingInput = channel.alloc().buffer(input.readableBytes()).writeBytes(input);
+      }
     }
-    if (input.isReadable()) {
+    if (pendingInput != null) {
       lastPartialInputNs = ActorHost.getNowNs();
-      if (isInputDeferred && input.readableBytes() >= MAX_DEFERRED_INPUT_BYTES) {
+      if (isInputDeferred && pendingInput.readableBytes() >= MAX_DEFERRED_INPUT_BYTES) {
         channel.config().setAutoRead(false);
       }
     }
+    recordUsage();
   }
 
-  /** Omits the superclass's request for another read, which would defeat deferred input. */
   @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    discardSomeReadBytes();
-    recordUsage();
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    try {
+      handleInput(input);
+    } finally {
+      input.release();
+    }
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    releasePendingInput();
   }
 
   @Override
@@ -134,7 +156,7 @@ final class Connection extends ByteToMessageDecoder {
   void resumeInput() {
     isInputDeferred = false;
     if (!isClosed) {
-      readFrames(internalBuffer());
+      readPendingFrames();
       recordUsage();
     }
     if (!isClosed && !isInputDeferred) {
@@ -210,6 +232,26 @@ final class Connection extends ByteToMessageDecoder {
   /** A node sends leader notices unasked, so input does not show that a client uses the link. */
   private long getIdleMs() {
     return router.self.role() == Role.CLIENT ? activity.getOutputIdleMs() : activity.getIdleMs();
+  }
+
+  private void readPendingFrames() {
+    if (pendingInput == null) {
+      readFrames(Unpooled.EMPTY_BUFFER);
+      return;
+    }
+    readFrames(pendingInput);
+    if (pendingInput.isReadable()) {
+      pendingInput.discardSomeReadBytes();
+    } else {
+      releasePendingInput();
+    }
+  }
+
+  private void releasePendingInput() {
+    if (pendingInput != null) {
+      pendingInput.release();
+      pendingInput = null;
+    }
   }
 
   private void readFrames(ByteBuf input) {
@@ -299,7 +341,7 @@ final class Connection extends ByteToMessageDecoder {
     if (usage != null) {
       usage.setByteCount(
           usage.getUnsentBytes()
-              + internalBuffer().capacity()
+              + (pendingInput == null ? 0 : pendingInput.capacity())
               + (deferredMessages == null ? 0 : deferredMessages.length));
     }
   }

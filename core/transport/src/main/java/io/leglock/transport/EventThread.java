@@ -9,12 +9,14 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ public final class EventThread implements AutoCloseable {
   private static final int CLOSE_TIMEOUT_SECONDS = 10;
 
   final ManualIoEventLoop loop;
+  final DirectReaders directReaders;
   final FrameReader frameReader = new FrameReader();
   final DirectWriter.Buffers writeBuffers = new DirectWriter.Buffers();
   final ReadPacer readPacer = new ReadPacer();
@@ -64,7 +67,15 @@ public final class EventThread implements AutoCloseable {
     this.owner = owner;
     thread = new FastThreadLocalThread(this::runThread, name);
     thread.setDaemon(isDaemon);
-    loop = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory());
+    AtomicReference<DirectReaders> selector = new AtomicReference<>();
+    loop =
+        new ManualIoEventLoop(
+            thread,
+            executor -> {
+              selector.set(new DirectReaders(Sockets.createIoHandlerFactory().newHandler(executor)));
+              return selector.get();
+            });
+    directReaders = Objects.requireNonNull(selector.get());
   }
 
   public boolean isCurrentThread() {

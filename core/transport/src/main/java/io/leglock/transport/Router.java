@@ -56,6 +56,7 @@ final class Router {
   ConnectionLimits limits = ConnectionLimits.PROCESS;
   @Nullable Listener listener;
 
+  private final DirectReaders directReaders;
   private final MessageFraming framing;
   private final MessageReader messageReader;
   private final ActorHost host;
@@ -95,6 +96,7 @@ final class Router {
     frameReader = thread.frameReader;
     readPacer = thread.readPacer;
     writeBuffers = thread.writeBuffers;
+    directReaders = thread.directReaders;
     framing = thread.framing;
     messageReader = thread.messageReader;
     faults = settings.linkFaults();
@@ -329,6 +331,7 @@ final class Router {
       FrameWriter.writeControlFrame(link.channel(), FrameKind.HANDSHAKE, reply);
     }
     link.channel().pipeline().replace(Handshaker.class, null, connection);
+    directReaders.attachConnection(connection, Sockets.getMaxReadsPerIteration(address.role()));
   }
 
   void onDialFailed(Address address, @Nullable ErrorFrame refusal) {

@@ -50,7 +50,7 @@ final class Sockets {
   private static final int KEEPALIVE_SECONDS = 15;
 
   /** The largest size that the pooled allocator serves from its thread cache. */
-  private static final int READ_BUFFER_BYTES = 32 * 1024;
+  static final int READ_BUFFER_BYTES = 32 * 1024;
 
   private static final int MAX_NODE_READS_PER_ITERATION = 16;
 
@@ -120,6 +120,10 @@ final class Sockets {
         HANDSHAKE_KEEPALIVE_SECONDS);
   }
 
+  static int getMaxReadsPerIteration(Role peerRole) {
+    return peerRole == Role.CLIENT ? 1 : MAX_NODE_READS_PER_ITERATION;
+  }
+
   /** Returns the user timeout in milliseconds, which grows with the round trip. */
   static int configureForPeer(Channel channel, Role peerRole) {
     ChannelConfig config = channel.config();
@@ -128,7 +132,7 @@ final class Sockets {
     config.setWriteBufferWaterMark(new WriteBufferWaterMark(maxBacklogBytes, maxBacklogBytes));
     config
         .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
-        .maxMessagesPerRead(isClient ? 1 : MAX_NODE_READS_PER_ITERATION);
+        .maxMessagesPerRead(getMaxReadsPerIteration(peerRole));
     long roundTripMs =
         channel instanceof EpollSocketChannel socket ? socket.tcpInfo().rtt() / 1_000 : 0;
     int userTimeoutMs =
