@@ -20,7 +20,11 @@ public final class HttpServer implements AutoCloseable {
   private final ThreadPoolExecutor workers;
 
   public HttpServer(int eventLoopCount) {
-    server = new TcpServer("http", eventLoopCount);
+    this(new TcpServer("http", eventLoopCount));
+  }
+
+  private HttpServer(TcpServer server) {
+    this.server = server;
     workers =
         new ThreadPoolExecutor(
             WORKER_COUNT,
@@ -34,7 +38,7 @@ public final class HttpServer implements AutoCloseable {
 
   /** Serves the monitoring and admin routes. A venue's status has only public data. */
   public static HttpServer startVenue(HttpSettings settings, NodeInfo node) {
-    HttpServer http = new HttpServer(1);
+    HttpServer http = new HttpServer(new TcpServer("http", 1, /* datesInput= */ false));
     http.bindPort(
         settings,
         node,

@@ -36,18 +36,27 @@ final class InputDelay {
   private final Set<InputSocket> sockets = new HashSet<>();
   private final long[] latenessSamplesNs = new long[SAMPLE_COUNT];
   private final EventExecutor eventLoop;
+  private final boolean isEnabled;
+  private boolean isTimerRunning;
   private int sampleIndex;
   private long recentLatenessNs;
   private long dueNs = System.nanoTime();
   private long nextDatingNs = dueNs;
 
-  InputDelay(EventExecutor eventLoop) {
+  /** Unless {@code isEnabled}, all input counts as new, and no timer wakes the loop. */
+  InputDelay(EventExecutor eventLoop, boolean isEnabled) {
     this.eventLoop = eventLoop;
-    eventLoop.execute(this::runTimer);
+    this.isEnabled = isEnabled;
   }
 
+  /** The timer runs only while there is a socket, which must date the input that it already has. */
   void addSocket(InputSocket socket) {
     sockets.add(socket);
+    if (isEnabled && !isTimerRunning) {
+      isTimerRunning = true;
+      clearLateness(System.nanoTime());
+      runTimer();
+    }
   }
 
   void removeSocket(InputSocket socket) {
@@ -64,9 +73,7 @@ final class InputDelay {
     long nowNs = System.nanoTime();
     if (estimateArrivalNs(nowNs) != nowNs && nowNs - nextDatingNs >= 0) {
       sockets.forEach(socket -> socket.dateWaitingInput(estimateArrivalNs()));
-      Arrays.fill(latenessSamplesNs, 0);
-      recentLatenessNs = 0;
-      dueNs = nowNs + INTERVAL_NS;
+      clearLateness(nowNs);
       long endNs = System.nanoTime();
       nextDatingNs =
           endNs
@@ -76,13 +83,20 @@ final class InputDelay {
     }
   }
 
+  private void clearLateness(long nowNs) {
+    Arrays.fill(latenessSamplesNs, 0);
+    recentLatenessNs = 0;
+    dueNs = nowNs + INTERVAL_NS;
+  }
+
   private long estimateArrivalNs(long nowNs) {
     long delayNs = Math.max(0, nowNs - dueNs) + recentLatenessNs;
-    return delayNs < MIN_STALL_NS ? nowNs : nowNs - delayNs - INTERVAL_NS;
+    return !isTimerRunning || delayNs < MIN_STALL_NS ? nowNs : nowNs - delayNs - INTERVAL_NS;
   }
 
   private void runTimer() {
-    if (eventLoop.isShuttingDown()) {
+    if (eventLoop.isShuttingDown() || sockets.isEmpty()) {
+      isTimerRunning = false;
       return;
     }
     var unused = eventLoop.schedule(this::runTimer, INTERVAL_NS, TimeUnit.NANOSECONDS);

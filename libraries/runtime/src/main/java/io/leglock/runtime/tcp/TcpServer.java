@@ -43,11 +43,16 @@ public final class TcpServer implements AutoCloseable {
 
   /** {@code protocol} is the lowercase prefix of thread names and metrics. */
   public TcpServer(String protocol, int eventLoopCount) {
+    this(protocol, eventLoopCount, /* datesInput= */ true);
+  }
+
+  /** Only a server of requests with a start timeout needs {@code datesInput}; see {@link InputDelay}. */
+  public TcpServer(String protocol, int eventLoopCount, boolean datesInput) {
     this.protocol = protocol;
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             eventLoopCount, new DefaultThreadFactory(protocol, true), NioIoHandler.newFactory());
-    eventLoops.forEach(loop -> inputDelays.put(loop, new InputDelay(loop)));
+    eventLoops.forEach(loop -> inputDelays.put(loop, new InputDelay(loop, datesInput)));
   }
 
   /** Listens on {@code endpoint}, or closes this server and throws. */

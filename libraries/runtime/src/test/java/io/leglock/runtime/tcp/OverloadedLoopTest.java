@@ -45,7 +45,7 @@ class OverloadedLoopTest {
     EventExecutor eventLoop = new DefaultEventExecutor();
     AtomicInteger datingCount = new AtomicInteger();
     long startNs = System.nanoTime();
-    InputDelay inputDelay = new InputDelay(eventLoop);
+    InputDelay inputDelay = new InputDelay(eventLoop, /* isEnabled= */ true);
     eventLoop.execute(
         () -> {
           for (int index = 0; index < SOCKET_COUNT; index++) {
