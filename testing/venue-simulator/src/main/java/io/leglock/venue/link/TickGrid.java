@@ -17,7 +17,7 @@ final class TickGrid {
     return tickNs;
   }
 
-  /** A multiple of the previous tick keeps some of its instants, and adds none. */
+  /** The instants of every tick include {@code phaseNs}. */
   void setTickNs(int newTickNs) {
     tickNs = newTickNs;
   }
