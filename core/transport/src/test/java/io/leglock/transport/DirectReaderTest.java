@@ -142,7 +142,7 @@ class DirectReaderTest {
   void aCloseNotifyEndsTheConnectionAfterTheEarlierRecords() throws Exception {
     isHolding = true;
     client.writeMessage(createHello(1, 10));
-    tlsSocket.close();
+    tlsSocket.shutdownOutput();
     byte[] records = takeRecords();
 
     tcpSocket.getOutputStream().write(records, 0, records.length);
