@@ -72,7 +72,8 @@ public final class EventThread implements AutoCloseable {
         new ManualIoEventLoop(
             thread,
             executor -> {
-              selector.set(new DirectReaders(Sockets.createIoHandlerFactory().newHandler(executor)));
+              selector.set(
+                  new DirectReaders(Sockets.createIoHandlerFactory().newHandler(executor)));
               return selector.get();
             });
     directReaders = Objects.requireNonNull(selector.get());

@@ -46,7 +46,10 @@ public final class TcpServer implements AutoCloseable {
     this(protocol, eventLoopCount, /* datesInput= */ true);
   }
 
-  /** Only a server of requests with a start timeout needs {@code datesInput}; see {@link InputDelay}. */
+  /**
+   * Only a server of requests with a start timeout needs {@code datesInput}; see {@link
+   * InputDelay}.
+   */
   public TcpServer(String protocol, int eventLoopCount, boolean datesInput) {
     this.protocol = protocol;
     eventLoops =
