@@ -28,6 +28,7 @@ import io.leglock.protocol.metrics.StageHistogram;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -42,6 +43,9 @@ public final class ClientActor implements Actor {
   public static final int ANY_NODE = -1;
 
   /** The detail of a refusal by the client itself, at {@code maxInFlight}. */
+  /** A poll that is this late shows a stall of this process. */
+  private static final long MIN_STALL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
   static final String IN_FLIGHT_LIMIT_DETAIL = "the client has maxInFlight requests open";
 
   private final int maxInFlight;
@@ -54,6 +58,7 @@ public final class ClientActor implements Actor {
   private final OpenStatusReads statusReads = new OpenStatusReads();
   private GatewayListener gatewayListener = GatewayListener.NONE;
   private boolean isTokenRejected;
+  private long nextPollNs = NO_DEADLINE;
 
   /**
    * Creates a trader's client, which learns the gateways from one of {@code seeds} and uses one.
@@ -241,8 +246,12 @@ public final class ClientActor implements Actor {
 
   @Override
   public long poll(long nowNs) {
+    if (nowNs - MIN_STALL_NS >= nextPollNs) {
+      links.discountStall(nowNs - nextPollNs, nowNs);
+    }
     long deadlineNs = Math.min(dispatcher.runTimers(nowNs), links.poll(nowNs));
-    return Math.min(deadlineNs, gatewayListener.poll(nowNs));
+    nextPollNs = Math.max(nowNs, Math.min(deadlineNs, gatewayListener.poll(nowNs)));
+    return nextPollNs;
   }
 
   /** Thread-safe, like {@link #createStatusRequest}: it uses only final, thread-safe fields. */

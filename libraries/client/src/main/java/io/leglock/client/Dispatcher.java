@@ -145,7 +145,7 @@ final class Dispatcher implements LoadShedder.Owner {
                       && !sender.equals(open.getSentLink()))
           .forEach(
               request -> {
-                request.hasOutageEvidence = false;
+                request.clearOutageReports();
                 enqueueRequest(request);
               });
     }
@@ -303,7 +303,11 @@ final class Dispatcher implements LoadShedder.Owner {
       return;
     }
     LeaderState leaderState = links.acceptRedirect(sender, request, redirect, nowNs);
-    request.hasOutageEvidence |= leaderState == LeaderState.ABSENT;
+    if (leaderState == LeaderState.ABSENT) {
+      request.recordOutageReport(links.hasConfirmedOutageReports(), nowNs);
+    } else {
+      request.clearOutageReports();
+    }
     boolean hasLeader = leaderState == LeaderState.READY;
     if (hasLeader && request.getAttemptCount() <= MAX_IMMEDIATE_REDIRECTS) {
       sendRequest(request, nowNs);
@@ -315,14 +319,17 @@ final class Dispatcher implements LoadShedder.Owner {
   private void onRejection(NodeLink sender, Request request, Rejection rejection, long nowNs) {
     ErrorCode code = rejection.code();
     if (code == ErrorCode.NO_QUORUM) {
-      request.hasOutageEvidence = true;
+      request.recordOutageReport(links.hasConfirmedOutageReports(), nowNs);
       request.lastRejectionDetail = rejection.detail();
     }
     if (!request.recordAnswer(rejection.requestId(), code != ErrorCode.UNKNOWN)) {
       // A group that waited for its whole timeout can be refused between two attempts.
       boolean isLastAnswer =
           request.needsLookup() && !request.mayHaveStarted() && code != ErrorCode.NO_QUORUM;
-      if (code.isRefusal() && (isLastAnswer || nowNs >= request.getDeadlineNs())) {
+      boolean isDue =
+          nowNs >= request.getDeadlineNs()
+              && (code != ErrorCode.NO_QUORUM || request.hasOutageEvidence());
+      if (code.isRefusal() && (isLastAnswer || isDue)) {
         rejectRequest(request, rejection, nowNs);
       }
       return;
@@ -378,7 +385,7 @@ final class Dispatcher implements LoadShedder.Owner {
    * link or a full gateway the request goes on, and the leader enforces its start deadline.
    */
   private void onDeadline(Request request, long nowNs) {
-    if (request.hasOutageEvidence || links.isUnreachable(request, nowNs)) {
+    if (request.hasOutageEvidence() || links.isUnreachable(request, nowNs)) {
       failAfterTimeout(request, nowNs);
     } else if (request.tryPostponeDeadline(LINK_WAIT_NS, nowNs)) {
       sendRequest(request, nowNs);

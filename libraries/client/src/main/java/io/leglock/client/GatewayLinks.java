@@ -148,7 +148,20 @@ final class GatewayLinks extends Links {
   boolean isUnreachable(Request request, long nowNs) {
     return !isReady()
         && ((failureCount >= Math.min(candidates.getCount(), MAX_FAILURE_COUNT) && current == null)
-            || nowNs - NodeLink.OUTAGE_SILENCE_NS >= outageStartNs);
+            || nowNs - NodeLink.OUTAGE_SILENCE_NS >= outageStartNs)
+        && otherLinks.stream()
+            .allMatch(link -> link.silentSinceNs == NodeLink.NEVER || link.isDown(nowNs));
+  }
+
+  @Override
+  boolean hasConfirmedOutageReports() {
+    return true;
+  }
+
+  @Override
+  void discountStall(long stallNs, long nowNs) {
+    super.discountStall(stallNs, nowNs);
+    outageStartNs = postponeStart(outageStartNs, stallNs, nowNs);
   }
 
   @Override
@@ -253,6 +266,7 @@ final class GatewayLinks extends Links {
       rejectingLink = null;
     }
     if (otherLinks.remove(link) && !link.isReady) {
+      link.hasFailedDial = true;
       failureCount++;
       int roundCount = failureCount / candidates.getCount();
       if (!isReady()) {
@@ -486,6 +500,7 @@ final class GatewayLinks extends Links {
       releaseStandby();
       failedStandbyCount = 0;
       outageStartNs = NodeLink.NEVER;
+      links.values().forEach(link -> link.hasFailedDial = false);
     }
     restartSearch(nowNs + backoff.computeDelayNs(1));
     owner.onGatewayChange(isPreviousLost ? previous : null, next, nowNs);

@@ -83,6 +83,22 @@ abstract class Links {
 
   abstract void onDisconnect(NodeLink link, long nowNs);
 
+  /** Returns whether a peer reports an outage only once it has applied rule C2 itself. */
+  boolean hasConfirmedOutageReports() {
+    return false;
+  }
+
+  /** Takes a stall of this process, in which it could receive nothing, off each peer's silence. */
+  void discountStall(long stallNs, long nowNs) {
+    for (NodeLink link : links.values()) {
+      link.silentSinceNs = postponeStart(link.silentSinceNs, stallNs, nowNs);
+    }
+  }
+
+  static long postponeStart(long startNs, long delayNs, long nowNs) {
+    return startNs == NodeLink.NEVER ? startNs : Math.min(startNs + delayNs, nowNs);
+  }
+
   long getAttemptTimeoutNs(Request request) {
     return Dispatcher.ATTEMPT_TIMEOUT_NS;
   }

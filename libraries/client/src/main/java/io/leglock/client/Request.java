@@ -7,6 +7,7 @@ import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.ForwardedRequest;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ abstract class Request {
   static final long NO_TIMER = Long.MIN_VALUE;
   private static final int ATTEMPT_BITS = 16;
 
+  /** Longer than a handover or an election, during which replicas name no leader either. */
+  private static final long MIN_OUTAGE_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
   long sequence;
   long startedNs;
   int shard = NO_SHARD;
@@ -41,9 +45,6 @@ abstract class Request {
 
   /** Whether the rejection that ends this request followed a lookup of its ID. */
   boolean isLookedUp;
-
-  /** Whether a replica or a gateway has reported that the shard has no reachable leader. */
-  boolean hasOutageEvidence;
 
   /** Whether a {@link LoadShedder} holds this request, which then has started nothing. */
   boolean isHeld;
@@ -71,6 +72,12 @@ abstract class Request {
   private long resultDeadlineNs;
   private long minDeadlineNs;
   private int attemptCount;
+
+  /** The time of the first of the answers in a row which named no reachable leader. */
+  private long firstOutageReportNs = NodeLink.NEVER;
+
+  private boolean hasOutageEvidence;
+
   private @Nullable NodeLink sentLink;
   private @Nullable NodeLink previousLink;
 
@@ -161,6 +168,27 @@ abstract class Request {
     long delayNs = Math.max(minDelayNs, (nowNs - Math.max(getStartDeadlineNs(), startedNs)) / 2);
     minDeadlineNs = Math.min(resultDeadlineNs, nowNs + delayNs);
     return nowNs < resultDeadlineNs;
+  }
+
+  /**
+   * Records an answer that the shard has no reachable leader. Unless it {@code isConfirmed}, an
+   * outage takes such answers for {@link #MIN_OUTAGE_NS}, even past the start deadline.
+   */
+  final void recordOutageReport(boolean isConfirmed, long nowNs) {
+    if (firstOutageReportNs == NodeLink.NEVER && !isConfirmed) {
+      firstOutageReportNs = nowNs;
+      minDeadlineNs = Math.max(minDeadlineNs, Math.min(resultDeadlineNs, nowNs + MIN_OUTAGE_NS));
+    }
+    hasOutageEvidence = isConfirmed || nowNs - firstOutageReportNs >= MIN_OUTAGE_NS;
+  }
+
+  final void clearOutageReports() {
+    firstOutageReportNs = NodeLink.NEVER;
+    hasOutageEvidence = false;
+  }
+
+  final boolean hasOutageEvidence() {
+    return hasOutageEvidence;
   }
 
   /** Returns whether an answer has said that the ID may have begun. */
