@@ -9,7 +9,7 @@
  * lose its disk after its removal, and both may restart with the placement from before the move.
  * With UPGRADE=1, release 0.3.0 makes the move, and node 1 keeps its placement.
  * STOP=1 needs OLD_DISK=1. Node 0 then stops cleanly before its restart, and restarts twice.
- * An operator may resume a start on a current disk without one node, which keeps running.
+ * With N=3, an operator may resume a start on a current disk without one node, which keeps running.
  * Each MUTANT value removes one rule and must produce a violation.
  */
 #ifndef N
@@ -111,6 +111,7 @@ bool isStopped, isDiskCurrent, hasLoggedHolders;
 byte restartCount, stopTerm, stopPosition, sentSet, heldSet, recordReplySet;
 hidden byte i, j;
 
+#define RESUME (STOP && N == 3) /* five voters would exceed the memory */
 #define HOLDERS (MUTANT == STOP_ANY_HOLDERS -> ALL_NODES - 1 : (N == 3 -> 2 : 6))
 #define HAS_RECORD (STOP && IS_MAJORITY(recordReplySet | BIT(0), ALL_NODES))
 #define CAN_RESUME (isDiskCurrent && IS_MAJORITY(newTokenSet | BIT(0), ALL_NODES) && \
@@ -270,7 +271,7 @@ inline handleIndex(index) {
       OLD_DISK && _pid == 0 && restartCount <= STOP && !isProbing && index <= SELF.lastIndex + 1 &&
       (!STOP || hasRestarted || isStopped) ->
       /* A current disk has the whole log, the term and the vote, and lacks no earlier entry. */
-      isDiskCurrent = STOP && index > SELF.lastIndex && minLogPosition == 0 &&
+      isDiskCurrent = RESUME && index > SELF.lastIndex && minLogPosition == 0 &&
         SELF.term == TERM_OF(LAST_ENTRY(0));
       restartCount++; isStopped = false; minLogPosition = 0;
       /* Three voters need no fence, and its history would only multiply the states. */
@@ -351,10 +352,10 @@ end:
   :: d_step { /* beginStop */
       STOP && _pid == 0 && !isStopped && !hasRestarted ->
       becomeFollower(0); isStopped = true;
-      stopTerm = SELF.term; stopPosition = POSITION(0); sentSet = HOLDERS; hasLoggedHolders = true
+      stopTerm = SELF.term; stopPosition = POSITION(0); sentSet = HOLDERS; hasLoggedHolders = RESUME
     }
   :: d_step { /* beginStop, while more voters run than a record needs */
-      STOP && _pid == 0 && !isStopped && !hasRestarted -> becomeFollower(0); isStopped = true
+      RESUME && _pid == 0 && !isStopped && !hasRestarted -> becomeFollower(0); isStopped = true
     }
   :: d_step { /* tryHoldRecord */
       sentSet & BIT(_pid) -> sentSet = sentSet & ~BIT(_pid); heldSet = heldSet | BIT(_pid)

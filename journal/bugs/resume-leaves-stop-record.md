@@ -12,4 +12,4 @@
   3. A holder drops the record at a Raft message of another voter. So after a false confirmation, it must also stay isolated until the later start.
 - **Cost:** A stop with a silent voter takes 100 ms longer. If a node dies during another's downtime, the shard always waits for `resume`. Before, it did half of the time.
 - **Rejected:** A record that expires. The timeout must exceed a reboot, a resume would have to wait as long, and a suspended holder's clock stops.
-- **Tests:** `CleanStopTest`, three mutants of it, and `STOP_RESUME_SKIPS` in `raft.pml`, whose operator now resumes starts (1.1 million states).
+- **Tests:** `CleanStopTest`, three mutants of it, and `STOP_RESUME_SKIPS` in `raft.pml`, whose operator now resumes starts (8.9 million states with two entries). With five voters that search did not end in 6 GB, so their instance has no resume.

@@ -215,6 +215,7 @@ abstract class RecoveryCommand implements Callable<Integer> {
       ClusterDirectory directory = cluster.getDirectory();
       LedgerSet ledgerSet =
           ledgers.createLedgerSet(directory, config, parseIncompleteVenues(config));
+      ledgerSet.setSchedules(config.toAccessPolicy(markets)::getSchedule);
       AdminClient admin = new AdminClient(directory);
       requireFinishedDrains(config, admin);
       ClusterRecovery recovery =

@@ -74,7 +74,9 @@ final class ClientConnections {
       requester.sendError(ErrorCode.UNAUTHENTICATED, "this connection has no valid token");
     } else if (request instanceof ForwardedRequest forwarded) {
       Grant caller = credential.callers().addToken(forwarded.token(), lane.policy);
-      if (caller == null) {
+      if (caller == null && lane.isTokenRevoked(forwarded.token())) {
+        requester.sendError(ErrorCode.FORBIDDEN, "the token is revoked");
+      } else if (caller == null) {
         // The gateway may have a new token before this node, so its client tries again.
         requester.sendError(ErrorCode.NO_QUORUM, "the node does not know the token");
       } else {

@@ -16,9 +16,11 @@ import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.log.DurableLog;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -75,6 +77,7 @@ public final class LaneContext {
   final ArrayDeque<ShardMessage> localMessages = new ArrayDeque<>();
 
   final FragmentBuffer recoveryFragments = new FragmentBuffer();
+  private final Set<String> revokedTokenHashes = new HashSet<>();
   private final LanePaths paths = new LanePaths(this);
 
   LaneContext(
@@ -199,8 +202,17 @@ public final class LaneContext {
                     next.grantsByTokenHash()
                         .getOrDefault(hash, new Grant(grant.name(), List.of(), false))));
     next.grantsByTokenHash().values().forEach(grant -> grantsByTokenName.put(grant.name(), grant));
+    revokedTokenHashes.addAll(policy.grantsByTokenHash().keySet());
+    revokedTokenHashes.removeAll(next.grantsByTokenHash().keySet());
     unrevokedTokens.clear();
     policy = next;
+  }
+
+  /**
+   * Returns whether an earlier policy of this process had {@code token}, and the current lacks it.
+   */
+  boolean isTokenRevoked(String token) {
+    return revokedTokenHashes.contains(AccessPolicy.hashToken(token));
   }
 
   /** Returns false for an unknown name, since a gateway can have a new token before this node. */

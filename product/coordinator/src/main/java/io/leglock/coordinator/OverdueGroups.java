@@ -1,5 +1,6 @@
 package io.leglock.coordinator;
 
+import io.leglock.coordinator.leader.ShardLeader;
 import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.group.NameFormat;
@@ -32,29 +33,34 @@ final class OverdueGroups {
   }
 
   /** Returns what the status says about them, or null if there is none. */
-  @Nullable String describeGroups(boolean isLeader) {
+  @Nullable String describeGroups(@Nullable ShardLeader leader) {
     if (lane.nowNs >= nextScanNs) {
       nextScanNs = lane.nowNs + SCAN_INTERVAL_NS;
-      scanOpenGroups(isLeader);
+      scanOpenGroups(leader);
     }
     return description;
   }
 
-  private void scanOpenGroups(boolean isLeader) {
-    long maxAgeNs =
-        TimeUnit.MILLISECONDS.toNanos(lane.getSettings().lockTtlMs())
-            + TimeUnit.SECONDS.toNanos(OVERDUE_AFTER_TTL_S);
+  /** Only a leader knows the TTLs that the venues grant, and only its status reports groups. */
+  private long findTtlNs(OpenGroup open, @Nullable ShardLeader leader) {
+    return leader == null
+        ? lane.getSettings().getLeaseNs()
+        : leader.getMaxVoteTimeoutNs(open.getGroup().listVenues());
+  }
+
+  private void scanOpenGroups(@Nullable ShardLeader leader) {
     Map<Long, Long> scannedNsBySequence = new HashMap<>();
     List<OpenGroup> overdueGroups = new ArrayList<>();
     for (OpenGroup open : state.getGroups().listOpenGroups()) {
       long firstSeenNs = firstSeenNsBySequence.getOrDefault(open.getSequence(), lane.nowNs);
       scannedNsBySequence.put(open.getSequence(), firstSeenNs);
-      if (lane.nowNs - firstSeenNs >= maxAgeNs) {
+      long excessNs = lane.nowNs - firstSeenNs - TimeUnit.SECONDS.toNanos(OVERDUE_AFTER_TTL_S);
+      if (excessNs >= 0 && excessNs >= findTtlNs(open, leader)) {
         overdueGroups.add(open);
       }
     }
     firstSeenNsBySequence = scannedNsBySequence;
-    gauge.set(isLeader ? overdueGroups.size() : 0);
+    gauge.set(leader != null ? overdueGroups.size() : 0);
     description =
         overdueGroups.isEmpty()
             ? null

@@ -221,7 +221,7 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
         status.withHaltedAccounts(
             state.getControls().listHalts().stream().map(Halt::account).toList());
     status = status.withHaltChanges(state.getControls().getHaltHistory()::findLastChange);
-    status = status.withOverdueGroups(overdueGroups.describeGroups(leader != null));
+    status = status.withOverdueGroups(overdueGroups.describeGroups(leader));
     status = status.withVenueClosures(venueClosures.listClosures());
     caughtUp |= status.waitReason() == null;
     if (status.appliedIndex() > Replica.EMPTY_LOG_INDEX) {

@@ -9,6 +9,7 @@ import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.Redirect;
+import io.leglock.protocol.message.commit.LeaseTerms;
 import io.leglock.protocol.message.path.PathQuery;
 import io.leglock.protocol.message.path.PathReport;
 import io.leglock.storage.archive.ArchiveStore;
@@ -150,6 +151,18 @@ class HandoverTest {
     runFor(20);
 
     assertThat(script.transferTargets).containsExactly(1);
+    assertThat(getEventCount("leadership_handover_abandoned")).isZero();
+  }
+
+  @Test
+  void stoppingLeaderWaitsForTheTtlThatTheVenuesGrant() {
+    script.leaseTerms = new LeaseTerms(1_000, 0);
+    script.answerLogons();
+    script.submitGroup(createGroup(1, "a"));
+    script.lane.shuttingDown = true;
+    runFor(800);
+
+    assertThat(script.shard.getOutcomeCount()).isZero();
     assertThat(getEventCount("leadership_handover_abandoned")).isZero();
   }
 

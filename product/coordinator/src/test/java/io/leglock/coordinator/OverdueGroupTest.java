@@ -3,6 +3,7 @@ package io.leglock.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.commit.LeaseTerms;
 import io.leglock.protocol.message.commit.Resolved;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +29,18 @@ class OverdueGroupTest {
     acknowledgeExecution(0);
     acknowledgeExecution(1);
     assertThat(readStatusAfter(1_000)).isNull();
+  }
+
+  @Test
+  void ageLimitFollowsTheTtlThatTheVenuesGrant() {
+    script.leaseTerms = new LeaseTerms(30_000, 0);
+    script.answerLogons();
+    script.submitGroup(ScriptedShard.createGroup(7, "a"));
+    script.commitLog();
+    assertThat(readStatusAfter(0)).isNull();
+
+    assertThat(readStatusAfter(44_000)).isNull();
+    assertThat(readStatusAfter(2_000)).startsWith("1 open");
   }
 
   private void acknowledgeExecution(int venue) {

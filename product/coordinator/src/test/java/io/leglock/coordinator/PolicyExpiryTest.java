@@ -69,6 +69,21 @@ class PolicyExpiryTest {
   }
 
   @Test
+  void aRetryWithARevokedTokenIsRejectedAndNotDeferred() {
+    Map<String, Grant> grants = new HashMap<>(script.lane.policy.grantsByTokenHash());
+    grants.remove(AccessPolicy.hashToken("trader"));
+    script.lane.setPolicy(new AccessPolicy(grants, List.of()));
+    Submit submit =
+        new Submit(
+            1, ScriptedShard.createGroup(1, "a"), Long.MAX_VALUE, false, new Submitter("desk", 1));
+
+    clients.onRequest(CLIENT, new ForwardedRequest("trader", submit));
+
+    assertThat(script.takeMessages(CLIENT))
+        .containsExactly(new Rejection(1, ErrorCode.FORBIDDEN, "the token is revoked"));
+  }
+
+  @Test
   void aForwardedSubmissionWhoseIdCannotBeEncodedIsInvalid() {
     Submit submit =
         new Submit(

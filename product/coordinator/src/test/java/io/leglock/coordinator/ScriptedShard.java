@@ -32,6 +32,7 @@ import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.SubmitView;
 import io.leglock.protocol.message.client.TradeDateRequest;
+import io.leglock.protocol.message.commit.LeaseTerms;
 import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.LogonReply;
@@ -81,6 +82,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
   final Health[] healthByNode = {Health.BEST, Health.BEST, Health.BEST};
   final List<Integer> transferTargets = new ArrayList<>();
   int windowLimit = 500;
+  LeaseTerms leaseTerms = LeaseTerms.DEFAULT;
 
   ScriptedShard(AccountLimits... limits) {
     this(ArchiveStore.createInMemory().openArchive(0), limits);
@@ -148,7 +150,9 @@ final class ScriptedShard implements ReplicaHost, Replica {
   }
 
   void answerLogon(int venue, int venueTerm, ShardProgress progress) {
-    receiveFrom(venue, new LogonReply(0, venueTerm, lane.nowNs, true, 1, windowLimit, 0, progress));
+    receiveFrom(
+        venue,
+        new LogonReply(0, venueTerm, lane.nowNs, true, 1, windowLimit, 0, progress, leaseTerms));
   }
 
   Requester createRequester() {

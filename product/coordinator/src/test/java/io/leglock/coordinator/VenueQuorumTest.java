@@ -19,6 +19,7 @@ import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.market.VenueSchedule;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.PositionReply;
 import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.SubmitReply;
 import io.leglock.protocol.message.client.TradeDateReply;
@@ -177,6 +178,21 @@ class VenueQuorumTest {
     runFor(1_000, 0);
 
     assertThat(listAwaitedVenues()).containsExactly(1, 2);
+  }
+
+  @Test
+  void gatewaysCanShedAfterAColdStartWithoutAClosedVenue() {
+    closeVenues(VenueSchedule.NEVER, 2);
+    runFor(100, 0, 1, 2);
+    restartWithVenues(0);
+    runFor(400, 0);
+    script.shard.readPosition(script.createRequester());
+    assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.UNKNOWN);
+
+    runFor(400, 0, 1);
+    script.shard.readPosition(script.createRequester());
+
+    assertThat(script.takeConfirmedReplies()).singleElement().isInstanceOf(PositionReply.class);
   }
 
   @Test

@@ -100,8 +100,7 @@ class ProvisionerTest {
 
     AccessPolicy policy = directory.readConfig().toAccessPolicy(directory.readMarkets());
     assertThat(policy.findGrant(directory.readAccountTokens().get(9_999)))
-        .isEqualTo(new Grant("A9999", List.of(new AccountRange(9_999, 9_999)), /* admin= */ false))
-        .isSameAs(policy.findGrantByName("A9999"));
+        .isEqualTo(new Grant("A9999", List.of(new AccountRange(9_999, 9_999)), /* admin= */ false));
   }
 
   @Test

@@ -59,7 +59,6 @@ final class CoordinatorServer implements Server, NodeShards {
   private final ServerContext context;
   private final int node;
   private final String serviceToken;
-  private final int maxDrainMs;
 
   /** The counts of shards and lanes never change. */
   private final Topology initialTopology;
@@ -81,7 +80,6 @@ final class CoordinatorServer implements Server, NodeShards {
     serviceToken = context.readServiceToken();
     ClusterConfig config = context.configStore.getConfig();
     initialTopology = config.toTopology();
-    maxDrainMs = Math.min(config.lockTtlMs(), MAX_DRAIN_MS);
     idleWarmUp =
         context.addResource(
             new IdleWarmUp(Address.ofCoordinator(node, 0), context.tls, this::hasTraffic));
@@ -280,6 +278,7 @@ final class CoordinatorServer implements Server, NodeShards {
     // The successor may need this node's vote, so stepping down is not enough.
     Set<Integer> pendingShards = new HashSet<>();
     long startNs = System.nanoTime();
+    int maxDrainMs = Math.min(context.configStore.getConfig().computeMaxLockTtlMs(), MAX_DRAIN_MS);
     long drainEndNs = startNs + TimeUnit.MILLISECONDS.toNanos(maxDrainMs);
     long lastDrainingNs = startNs;
     Map<Integer, Integer> firstTermsByShard = new HashMap<>();

@@ -5,8 +5,6 @@ import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.market.TradingStatus;
 import io.leglock.protocol.market.VenueSchedule;
 import java.nio.charset.StandardCharsets;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,12 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The tokens, pre-trade limits, markets and schedules of a cluster. It holds only the SHA-256 hash
  * of each token.
- *
- * @param grantsByName an index of {@code grantsByTokenHash}, which the other constructors build
  */
 public record AccessPolicy(
     Map<String, Grant> grantsByTokenHash,
-    Map<String, Grant> grantsByName,
     List<AccountLimits> limits,
     Markets markets,
     Map<Integer, VenueSchedule> schedulesByVenue) {
@@ -28,24 +23,12 @@ public record AccessPolicy(
     this(grantsByTokenHash, limits, markets, Map.of());
   }
 
-  public AccessPolicy(
-      Map<String, Grant> grantsByTokenHash,
-      List<AccountLimits> limits,
-      Markets markets,
-      Map<Integer, VenueSchedule> schedulesByVenue) {
-    this(grantsByTokenHash, indexByName(grantsByTokenHash), limits, markets, schedulesByVenue);
-  }
-
   public AccessPolicy(Map<String, Grant> grantsByTokenHash, List<AccountLimits> limits) {
     this(grantsByTokenHash, limits, Markets.NUMBERED);
   }
 
   public @Nullable Grant findGrant(String token) {
     return grantsByTokenHash.get(hashToken(token));
-  }
-
-  public @Nullable Grant findGrantByName(String name) {
-    return grantsByName.get(name);
   }
 
   /** Returns whether {@code token} is that of an admin or of a gateway. */
@@ -85,12 +68,5 @@ public record AccessPolicy(
 
   public static String hashToken(String token) {
     return Sha256.computeHex(token.getBytes(StandardCharsets.UTF_8));
-  }
-
-  /** Names such as A0000 to A9999 have close hash codes, which make Map.copyOf probe linearly. */
-  private static Map<String, Grant> indexByName(Map<String, Grant> grantsByTokenHash) {
-    Map<String, Grant> grants = new HashMap<>();
-    grantsByTokenHash.values().forEach(grant -> grants.put(grant.name(), grant));
-    return Collections.unmodifiableMap(grants);
   }
 }

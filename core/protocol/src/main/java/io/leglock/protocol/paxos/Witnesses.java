@@ -1,5 +1,7 @@
 package io.leglock.protocol.paxos;
 
+import java.util.function.IntPredicate;
+
 /**
  * Assigns each venue the witness that stores its abort intents for one-venue groups. A default
  * witness never changes, except that venue 0 gains one when its cluster gets a second venue. While
@@ -17,6 +19,20 @@ public final class Witnesses {
   /** Returns {@code witness}, or for {@link #DEFAULT} that of {@code venue}. */
   public static int resolveWitness(int witness, int venue, int venueCount) {
     return witness == DEFAULT ? findWitness(venue, venueCount) : witness;
+  }
+
+  /**
+   * Returns the witness of {@code venue} while its default one is closed: the next lower open
+   * venue, else the highest, else {@link #NONE}.
+   */
+  public static int findSubstitute(int venue, int venueCount, IntPredicate isOpen) {
+    for (int distance = 1; distance <= venueCount; distance++) {
+      int candidate = Math.floorMod(Math.min(venue, venueCount) - distance, venueCount);
+      if (candidate != venue && isOpen.test(candidate)) {
+        return candidate;
+      }
+    }
+    return NONE;
   }
 
   /** Returns the index of the witness of {@code venue}, or {@link #NONE}. */

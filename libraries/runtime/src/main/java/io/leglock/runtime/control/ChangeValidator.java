@@ -83,7 +83,7 @@ record ChangeValidator(
     if (unverifiedVenue.isPresent() && change.addsIntegers()) {
       throw new RequestFailedException(
           ErrorCode.NO_QUORUM,
-          "venue %s has not reported its config since the nodes restarted, and may know names that they lost: start or retire it before adding a name"
+          "venue %s has not reported its config since the nodes restarted, and may know names that they lost: start, close or retire it before adding a name"
               .formatted(parentMarkets.formatVenue(unverifiedVenue.getAsInt())));
     }
     return markets;

@@ -152,7 +152,7 @@ final class ConfigLog {
         store.getRecord(),
         store.getMarkets(),
         store.getMarketStore(),
-        venueReports.listUnverifiedVenues().findFirst(),
+        venueReports.findVenueThatBlocksNames(clock.millis()),
         store.findMissingTableReason(),
         authorizeToken(token).name(),
         clock.instant());

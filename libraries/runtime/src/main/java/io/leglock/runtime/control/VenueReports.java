@@ -5,7 +5,9 @@ import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.market.TradingStatus;
 import java.util.BitSet;
+import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -45,7 +47,18 @@ final class VenueReports {
     return verifiedVenues;
   }
 
-  IntStream listUnverifiedVenues() {
+  /**
+   * Returns a venue that may be the only one to know of a lost name. A closed venue counts only if
+   * all are closed, since it trades under no name that the open ones have not seen.
+   */
+  OptionalInt findVenueThatBlocksNames(long nowMs) {
+    IntPredicate isOpen = venue -> store.getPolicy().getSchedule(venue).isOpen(nowMs);
+    boolean hasOpenVenue =
+        IntStream.range(0, store.getTopology().catalog().venueCount()).anyMatch(isOpen);
+    return listUnverifiedVenues().filter(venue -> !hasOpenVenue || isOpen.test(venue)).findFirst();
+  }
+
+  private IntStream listUnverifiedVenues() {
     Catalog catalog = store.getTopology().catalog();
     return IntStream.range(0, catalog.venueCount())
         .filter(venue -> !verifiedVenues.get(venue))

@@ -2,6 +2,7 @@ package io.leglock.runtime.control;
 
 import static io.leglock.runtime.control.SimulatedConfigCluster.ADMIN_TOKEN;
 import static io.leglock.runtime.control.SimulatedConfigCluster.SEED_CONFIG;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,8 +14,11 @@ import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.NamedAccount;
 import io.leglock.protocol.market.TradingStatus;
 import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.runtime.config.ScheduleConfig;
 import io.leglock.runtime.config.ShardConfig;
 import io.leglock.runtime.config.TokenConfig;
+import io.leglock.runtime.config.YamlFiles;
 import io.leglock.runtime.control.SimulatedConfigCluster.Disk;
 import io.leglock.runtime.control.SimulatedConfigCluster.Node;
 import io.leglock.runtime.http.ProblemException;
@@ -175,6 +179,21 @@ class ConfigRollbackTest {
   }
 
   @Test
+  void closedVenueThatIsOffBlocksNamesOnlyWhileNoneIsOpen() {
+    cluster.commitChange(ConfigRollbackTest::addSecondVenue);
+    cluster.advanceTime(1_000);
+    cluster.startNodes(cluster.copyDisks());
+    cluster.advanceTime(4_000);
+    assertThat(cluster.proposeChange(ADMIN_TOKEN, config -> addAccount(config, "amy"))).isNull();
+    closeVenues("V00", "V01");
+    assertThat(cluster.proposeChange(ADMIN_TOKEN, config -> addAccount(config, "amy"))).isNull();
+
+    closeVenues("V01");
+
+    assertThat(cluster.proposeChange(ADMIN_TOKEN, config -> addAccount(config, "amy"))).isNotNull();
+  }
+
+  @Test
   void refillsAnOlderOrEmptyLogWithTheWholeHistory() {
     ConfigChange change = cluster.commitChange(this::incrementRevision);
     ConfigRecord current = cluster.nodes[0].store.getRecord();
@@ -280,10 +299,32 @@ class ConfigRollbackTest {
   private ClusterConfig addAccount(ClusterConfig config, String name) {
     MarketTable table = MarketTable.of(List.of(new NamedAccount(name, TradingStatus.ACTIVE)));
     Arrays.stream(cluster.nodes).forEach(node -> node.store.getMarketStore().addTable(table));
-    return config.withMarkets(
-        config.venues(),
-        new Manifest(
-            1, table.getHash(), List.of(new Manifest.Venue("V00", TradingStatus.ACTIVE, null))));
+    return config.withMarkets(config.venues(), createManifest(config.venues(), table.getHash()));
+  }
+
+  private static Manifest createManifest(List<ProcessConfig> venues, String accountsHash) {
+    return new Manifest(
+        1,
+        accountsHash,
+        venues.stream()
+            .map(venue -> new Manifest.Venue(venue.name(), TradingStatus.ACTIVE, null))
+            .toList());
+  }
+
+  private static ClusterConfig addSecondVenue(ClusterConfig config) {
+    byte[] text = "{name: V01, host: venue, port: 3, httpPort: 4}".getBytes(UTF_8);
+    List<ProcessConfig> venues =
+        List.of(config.venues().get(0), YamlFiles.parseBytes("venue", text, ProcessConfig.class));
+    return config.withMarkets(venues, createManifest(venues, null));
+  }
+
+  private void closeVenues(String... names) {
+    List<ScheduleConfig> schedules =
+        Arrays.stream(names)
+            .map(name -> new ScheduleConfig(name, true, null, null, null, null, List.of()))
+            .toList();
+    cluster.commitChange(config -> config.withSchedules(schedules));
+    cluster.advanceTime(1_000);
   }
 
   private static ClusterConfig moveShard(ClusterConfig config, int shard, String... nodes) {

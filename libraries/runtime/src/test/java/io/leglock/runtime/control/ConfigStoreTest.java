@@ -138,7 +138,8 @@ class ConfigStoreTest {
         ConfigRecord.ofFile(parseConfig(TEXT))
             .createSuccessor(parseConfig(NEXT_TEXT), "admin", "", Instant.EPOCH));
 
-    assertThat(store.getPolicy().findGrantByName("desk")).isNotNull();
+    assertThat(store.getPolicy().grantsByTokenHash().values())
+        .anyMatch(grant -> grant.name().equals("desk"));
     assertThat(host.readConfig()).isEqualTo(parseConfig(NEXT_TEXT).withoutPolicy());
   }
 

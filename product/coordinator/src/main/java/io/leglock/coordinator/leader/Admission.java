@@ -177,7 +177,7 @@ final class Admission {
 
   /** Call it within a linearizable read. */
   void sendPosition(Requester requester) {
-    if (rollbackDetector.listUnverifiedVenues().isEmpty()) {
+    if (rollbackDetector.findNotFoundDelay() == null) {
       ShardStatus status = context.replica().getStatus();
       requester.sendReply(
           new PositionReply(requester.requestId(), status.term(), status.appliedIndex()));

@@ -10,6 +10,7 @@ import io.leglock.coordinator.path.SurveyResult;
 import io.leglock.protocol.group.GroupView;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * Moves a leadership to the shard's preferred node, or off a node that is slow, badly connected,
@@ -259,13 +260,18 @@ final class LeadershipHandover {
         .count();
   }
 
+  private long computeMaxVoteTimeoutNs() {
+    return groups.venueLinks.getMaxVoteTimeoutNs(
+        IntStream.range(0, lane.getTopology().catalog().venueCount()).boxed().toList());
+  }
+
   private void enterStep(Step nextStep) {
     step = nextStep;
     stepNumber++;
     pendingTarget = -1;
     undecidedCount = 0;
     // A leader that must leave would retry at once, so it waits until every vote has timed out.
-    long voteNs = step == Step.DRAINING && mustLeave() ? lane.getSettings().getLeaseNs() : 0;
+    long voteNs = step == Step.DRAINING && mustLeave() ? computeMaxVoteTimeoutNs() : 0;
     stepDeadlineNs = lane.getNowNs() + voteNs + STEP_TIMEOUT_NS;
     admission.setSuspended(isInProgress());
   }

@@ -38,6 +38,7 @@ import io.leglock.protocol.message.replica.RatePermitRequest;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.VenueTiming;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -375,6 +376,10 @@ public final class ShardLeader implements GroupListener {
 
   public void proposeConfig(LoggedConfig config) {
     log.append(new Command.SetConfigVersion(config));
+  }
+
+  public long getMaxVoteTimeoutNs(List<Integer> venues) {
+    return venueLinks.getMaxVoteTimeoutNs(venues);
   }
 
   public boolean isRetiring() {

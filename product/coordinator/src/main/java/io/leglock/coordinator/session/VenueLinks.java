@@ -45,6 +45,15 @@ public final class VenueLinks {
                 : fanOut * INTERVAL_MS_PER_PEER);
   }
 
+  /** Returns the longest vote timeout of {@code venues}, which follows the TTL that each grants. */
+  public long getMaxVoteTimeoutNs(List<Integer> venues) {
+    return venues.stream()
+        .filter(venue -> venue < links.size())
+        .mapToLong(venue -> links.get(venue).getLease().getVoteTimeoutNs())
+        .max()
+        .orElse(0);
+  }
+
   public String formatVenue(int venue) {
     return context.lane().getPolicy().markets().formatVenue(venue);
   }

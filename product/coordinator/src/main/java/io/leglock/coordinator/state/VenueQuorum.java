@@ -79,13 +79,7 @@ public final class VenueQuorum implements Encodable {
     if (defaultWitness >= openingMsByVenue.length || isMember(defaultWitness)) {
       return Witnesses.DEFAULT;
     }
-    int witness = Witnesses.NONE;
-    for (int member : members) {
-      if (member < venue || (member > venue && (witness == Witnesses.NONE || witness > venue))) {
-        witness = member;
-      }
-    }
-    return witness;
+    return Witnesses.findSubstitute(venue, openingMsByVenue.length, this::isMember);
   }
 
   @Override

@@ -59,7 +59,10 @@ class BegunIdTest {
     fixture.responder =
         request ->
             fixture.nowNs < lookupNs
-                ? new Redirect(request.requestId(), 0, fixture.nowNs < lookupNs - 1_100 * MILLISECOND_NS ? -1 : 0)
+                ? new Redirect(
+                    request.requestId(),
+                    0,
+                    fixture.nowNs < lookupNs - 1_100 * MILLISECOND_NS ? -1 : 0)
                 : new SubmitReply(request.requestId(), ABORT);
 
     assertThatSubmissionGetsOutcome();

@@ -11,7 +11,6 @@ import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.HistoryPath;
 import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.ShardControls;
-import io.leglock.protocol.paxos.Witnesses;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -317,7 +316,7 @@ public record ClusterRecovery(
       FinalGroup group = evidence.rebuildGroup(markets);
       requireNames(group);
       LedgerEvent lock = evidence.findOneVenueLock();
-      if (lock != null && isForgottenByWitness(lock)) {
+      if (lock != null && ledgers.isForgottenByWitness(lock)) {
         ledgers.reportIncomplete(
             lock.venue(),
             "it ends before the outcome of group \"%s\", which no input has"
@@ -330,12 +329,6 @@ public record ClusterRecovery(
         }
       }
     }
-  }
-
-  /** A witness forgets a one-venue group only once the shard has logged its outcome. */
-  private boolean isForgottenByWitness(LedgerEvent lock) {
-    int witness = Witnesses.findWitness(lock.venue(), markets.getCatalog().venueCount());
-    return witness != Witnesses.NONE && ledgers.isForgotten(witness, lock.shard(), lock.sequence());
   }
 
   /**
@@ -351,7 +344,7 @@ public record ClusterRecovery(
     }
     LedgerEvent lock = evidence.findOneVenueLock();
     return lock == null
-        || (!isForgottenByWitness(lock)
+        || (!ledgers.isForgottenByWitness(lock)
             && (lock.event() == LockEvent.RESERVED || ledgers.isIncomplete(lock.venue())));
   }
 

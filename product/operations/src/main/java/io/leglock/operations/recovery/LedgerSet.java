@@ -7,7 +7,9 @@ import io.leglock.participant.ledger.LedgerReader;
 import io.leglock.participant.ledger.StoredLedger;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.market.VenueSchedule;
 import io.leglock.protocol.message.session.HistoryMark;
+import io.leglock.protocol.paxos.Witnesses;
 import io.leglock.runtime.config.ProcessConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,6 +21,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -33,6 +37,7 @@ public final class LedgerSet {
   private final Map<Integer, String> problemByVenue = new TreeMap<>();
   private final Set<Integer> differingVenues = new TreeSet<>();
   private final Set<Integer> damagedVenues = new TreeSet<>();
+  private IntFunction<VenueSchedule> schedules = venue -> VenueSchedule.ALWAYS_OPEN;
   private final Map<Integer, GroupId> conflictingIdByVenue = new TreeMap<>();
   private boolean acceptsEmptiedLedgers;
 
@@ -198,6 +203,26 @@ public final class LedgerSet {
 
   boolean isForgotten(int venue, int shard, long sequence) {
     return readerByVenue.get(venue).isForgotten(shard, sequence);
+  }
+
+  /** Sets the venues' hours, which show whether a one-venue group had a substitute witness. */
+  public void setSchedules(IntFunction<VenueSchedule> newSchedules) {
+    schedules = newSchedules;
+  }
+
+  /**
+   * A witness forgets the one-venue group of {@code lock} only once the shard has logged its
+   * outcome. The default witness does so even if it is closed, unless it is also switched off.
+   */
+  boolean isForgottenByWitness(LedgerEvent lock) {
+    IntPredicate isOpen = venue -> schedules.apply(venue).isOpen(lock.hostMicros() / 1_000);
+    int witness = Witnesses.findWitness(lock.venue(), readerByVenue.size());
+    if (witness != Witnesses.NONE
+        && !isOpen.test(witness)
+        && readerByVenue.get(witness).getNextSequence(lock.shard()) <= lock.sequence()) {
+      witness = Witnesses.findSubstitute(lock.venue(), readerByVenue.size(), isOpen);
+    }
+    return witness != Witnesses.NONE && isForgotten(witness, lock.shard(), lock.sequence());
   }
 
   /**

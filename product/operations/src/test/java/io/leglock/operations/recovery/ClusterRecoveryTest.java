@@ -18,6 +18,7 @@ import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.message.session.WatermarkExceptions;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -125,6 +126,16 @@ class ClusterRecoveryTest {
 
     cluster.recoverShards(null, 0);
     assertThat(cluster.findings).singleElement().asString().endsWith("whether they executed");
+  }
+
+  @Test
+  void refusesALedgerWithTheOnlyLockOfAGroupThatItsSubstituteWitnessSawFinish() {
+    cluster.appendLock(0, 0, ONE_VENUE_GROUP);
+    cluster.getLedger(2).appendWatermark(0, new HistoryMark(77, 1), WatermarkExceptions.NONE);
+    cluster.closedVenues = Set.of(1);
+
+    assertThatThrownBy(() -> cluster.recoverShards(null, 1))
+        .hasMessageContaining("ends before the outcome of group \"single\"");
   }
 
   @Test
