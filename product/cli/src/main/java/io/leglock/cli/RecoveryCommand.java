@@ -10,9 +10,12 @@ import io.leglock.operations.ClusterException;
 import io.leglock.operations.ConfigClient;
 import io.leglock.operations.ShardHealth;
 import io.leglock.operations.recovery.Backup;
+import io.leglock.operations.recovery.BackupChain;
+import io.leglock.operations.recovery.BackupWriter;
 import io.leglock.operations.recovery.ClusterRecovery;
 import io.leglock.operations.recovery.ConfigRecovery;
 import io.leglock.operations.recovery.ControlRecovery;
+import io.leglock.operations.recovery.GzipBackup;
 import io.leglock.operations.recovery.LedgerSet;
 import io.leglock.operations.recovery.Reconciler;
 import io.leglock.operations.recovery.ShardClient;
@@ -74,6 +77,11 @@ abstract class RecoveryCommand implements Callable<Integer> {
 
   ConfigRecovery createConfigRecovery() {
     return new ConfigRecovery(cluster.getDirectory(), TIMEOUT, System.err::println);
+  }
+
+  Backup openBackup(Path backupDirectory) {
+    ClusterConfig config = cluster.getDirectory().readConfig();
+    return Backup.openVerified(backupDirectory, config.clusterId(), config.shards().size());
   }
 
   private static void printFinding(Markets markets, GroupId id, @Nullable String finding) {
@@ -147,19 +155,43 @@ abstract class RecoveryCommand implements Callable<Integer> {
 
   @Command(
       name = "backup",
-      description = "Copies every outcome and the config from a running cluster.")
+      description = "Copies the new outcomes and the config from a running cluster.")
   static final class BackupCommand extends RecoveryCommand {
-    @Parameters(paramLabel = "BACKUP", description = "A new directory.")
-    private Path outputDirectory = Path.of("");
+    @Parameters(
+        paramLabel = "BACKUP",
+        description = "A new directory for a full backup, or that of a chain to extend.")
+    private Path backupDirectory = Path.of("");
+
+    @Option(names = "--verify", description = "Only checks every file that a recovery needs.")
+    private boolean verifiesOnly;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      if (!verifiesOnly) {
+        return super.call();
+      }
+      if (GzipBackup.isStoredIn(backupDirectory)) {
+        openBackup(backupDirectory);
+        System.err.println("The backup is whole.");
+      } else {
+        // A host that only stores backups has no cluster directory.
+        BackupChain chain = BackupChain.open(backupDirectory);
+        chain.verifyFiles();
+        System.err.println("The backup is whole: " + chain.describeChain() + ".");
+      }
+      return 0;
+    }
 
     @Override
     int runOnShards(ClusterConfig config, Markets markets, List<ShardClient> shards)
         throws IOException {
-      for (ShardClient shard : shards) {
-        new Backup(outputDirectory, config.clusterId()).saveShard(shard);
-        System.err.println("Saved shard " + shard.index() + ".");
-      }
-      createConfigRecovery().exportConfig(outputDirectory);
+      new BackupWriter(
+              backupDirectory,
+              config.clusterId(),
+              shards,
+              createConfigRecovery()::exportConfig,
+              System.err::println)
+          .writeLink();
       return 0;
     }
   }
@@ -172,7 +204,10 @@ abstract class RecoveryCommand implements Callable<Integer> {
 
     @Mixin private LedgerOption ledgers = new LedgerOption();
 
-    @Option(names = "--backup", paramLabel = "DIRECTORY", description = "What `backup` wrote.")
+    @Option(
+        names = "--backup",
+        paramLabel = "DIRECTORY",
+        description = "What `backup` wrote, or the link at which to end.")
     private @Nullable Path backupDirectory;
 
     @Option(
@@ -183,6 +218,7 @@ abstract class RecoveryCommand implements Callable<Integer> {
     private List<String> incompleteInputs = new ArrayList<>();
 
     private @Nullable StoppedVenues stoppedVenues;
+    private @Nullable Backup backup;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -196,12 +232,13 @@ abstract class RecoveryCommand implements Callable<Integer> {
     private void recoverConfig() throws IOException, InterruptedException {
       ClusterConfig config = cluster.getDirectory().readConfig();
       requireProcessStates(config);
+      backup = backupDirectory == null ? null : openBackup(backupDirectory);
       ledgers.createLedgerSet(cluster.getDirectory(), config, Set.of()).requireOwnLedgers();
       // Nodes with a rolled-back config pass no request to a shard, so the config comes first.
       ConfigRecovery recovery = createConfigRecovery();
       ConfigRecovery.Plan plan =
           recovery.checkInputs(
-              backupDirectory,
+              backup == null ? null : backup.getConfigDirectory(),
               ledgers.listDirectories(cluster.getDirectory(), config),
               incompleteInputs.contains(CONFIG_INPUT));
       plan.unknowns().forEach(unknown -> System.err.println("Warning: " + unknown + "."));
@@ -222,7 +259,7 @@ abstract class RecoveryCommand implements Callable<Integer> {
           new ClusterRecovery(
               shards,
               markets,
-              backupDirectory == null ? null : new Backup(backupDirectory, config.clusterId()),
+              backup,
               ledgerSet,
               (id, finding) -> printFinding(markets, id, finding),
               groups -> printDroppedOutcomes(markets, groups),

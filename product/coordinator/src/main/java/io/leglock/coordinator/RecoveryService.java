@@ -7,6 +7,8 @@ import io.leglock.coordinator.state.SequenceGaps;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.codec.MalformedDataException;
+import io.leglock.protocol.feed.FeedEntries;
+import io.leglock.protocol.feed.FeedFilter;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.FinalGroup;
@@ -22,7 +24,6 @@ import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.ShardControls;
-import io.leglock.storage.archive.GroupPage;
 import io.leglock.storage.log.CorruptLogException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,13 +32,16 @@ import java.util.Map;
 import java.util.Set;
 
 /** Serves backups and recoveries on a shard's Raft leader, which a stopped shard has too. */
-record RecoveryService(ShardContext context) {
-  private static final int PAGE_GROUPS = 1_024;
+record RecoveryService(ShardContext context, FeedReader feedReader) {
   private static final int LOOKUP_BYTES = 256 << 10;
   private static final Outcome PLACEHOLDER_OUTCOME =
       Outcome.ofAbort(AbortReason.of(AbortCode.REASON_LOST));
 
   void onRequest(Requester requester, RecoveryRequest request) {
+    if (request.readsPageBelow(context.state().getOutcomeCount())) {
+      sendPage(requester, request);
+      return;
+    }
     Runnable reply = () -> runOrRedirect(requester, () -> sendReply(requester, request));
     RecoveryFragment fragment = request.fragment();
     if (fragment != null && context.state().getStop() != null) {
@@ -59,6 +63,32 @@ record RecoveryService(ShardContext context) {
     } else {
       runOrRedirect(requester, () -> proposeChange(requester, change, reply));
     }
+  }
+
+  /** An applied outcome is final, so even a deposed leader may send it. */
+  private void sendPage(Requester requester, RecoveryRequest request) {
+    ShardState state = context.state();
+    long feedOffset = state.getFeedOffset();
+    feedReader.readPage(
+        requester,
+        FeedFilter.ALL,
+        feedOffset + request.position(),
+        feedOffset + Math.min(request.endPosition(), state.getOutcomeCount()),
+        (entries, nextPosition) ->
+            requester.sendReply(
+                new RecoveryReply(
+                    requester.requestId(),
+                    state.getStop(),
+                    ShardControls.NONE,
+                    entries,
+                    List.of(),
+                    List.of(),
+                    /* answeredIdCount= */ 0,
+                    nextPosition - feedOffset,
+                    feedOffset,
+                    state.getNextSequence(),
+                    /* pendingSequence= */ 0,
+                    HistoryPath.NONE)));
   }
 
   private void onFragment(Requester requester, RecoveryFragment fragment, Runnable reply) {
@@ -97,16 +127,11 @@ record RecoveryService(ShardContext context) {
 
   private void sendReply(Requester requester, RecoveryRequest request) {
     ShardState state = context.state();
-    GroupPage page =
-        context
-            .archive()
-            .readGroups(
-                group -> group.position() >= request.position(),
-                state.getOutcomeCount(),
-                PAGE_GROUPS);
+    if (request.readsPageBelow(state.getOutcomeCount())) {
+      sendPage(requester, request);
+      return;
+    }
     List<FinalGroup> groups = new ArrayList<>();
-    page.groups()
-        .forEach(group -> groups.add(state.getCompletedGroups().resolveGroup(group.finalGroup())));
     List<FinalGroup> openGroups = new ArrayList<>();
     int answeredIdCount = findGroups(request.ids(), groups, openGroups);
     if (request.stopsShard()) {
@@ -130,10 +155,12 @@ record RecoveryService(ShardContext context) {
                 ? new ShardControls(
                     state.getControls().listHalts(), state.getControls().listTradeDates())
                 : ShardControls.NONE,
+            FeedEntries.EMPTY,
             groups,
             openGroups,
             answeredIdCount,
-            page.nextPosition(),
+            state.getOutcomeCount(),
+            state.getFeedOffset(),
             state.getNextSequence(),
             state.getGroups().listOpenGroups().stream()
                 .filter(open -> open.getPhase() != OpenGroup.Phase.COMMITTED)

@@ -37,6 +37,10 @@ final class ShardFeed {
     outbox.setSyncObserver(tail);
   }
 
+  FeedReader getReader() {
+    return reader;
+  }
+
   /** Any replica that has caught up serves a page that is not the last. */
   void readPage(Requester requester, Grant grant, FeedQuery query, boolean isCaughtUp) {
     int epochDay = query.filter().epochDay();

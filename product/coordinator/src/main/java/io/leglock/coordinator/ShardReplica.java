@@ -157,8 +157,12 @@ final class ShardReplica {
     } else if (lifecycle.getLeadership() == Leadership.LEADING && replica != null) {
       RecoveryService service =
           new RecoveryService(
-              new ShardContext(index, lane, replica, state, archive, outcomeOutbox));
-      if (leader != null && !request.stopsShard() && request.change() == null) {
+              new ShardContext(index, lane, replica, state, archive, outcomeOutbox),
+              feed.getReader());
+      if (leader != null
+          && !request.stopsShard()
+          && request.change() == null
+          && !request.readsPageBelow(state.getOutcomeCount())) {
         // This waits for a venue, without which the shard may be about to stop.
         leader.readLinearizably(requester, () -> service.onRequest(requester, request));
       } else {

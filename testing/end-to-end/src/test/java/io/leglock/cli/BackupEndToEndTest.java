@@ -26,8 +26,12 @@ class BackupEndToEndTest {
           root.resolve("data"), emptyLedgers, new String[] {"V00", "V01"});
       try (BackgroundLoad load = new BackgroundLoad(cluster.directory)) {
         load.awaitCommits();
-        JsonNode saved = submitGroup(cluster, "saved", "100.25");
         cluster.runCommand("backup " + backup);
+        JsonNode saved = submitGroup(cluster, "saved", "100.25");
+        assertThat(cluster.tryCommand("backup " + backup).stderr())
+            .contains("000002, an incremental backup");
+        assertThat(cluster.tryCommand("backup --verify " + backup).stderr())
+            .contains("The backup is whole: links 1 to 2");
         cluster.assertCommandError("recover", "stop the venues first");
         JsonNode lost = submitGroup(cluster, "lost", "100.25");
         assertThat(submitGroup(cluster, "aborted", "1.00").toString()).contains("NO_LIQUIDITY");
@@ -111,13 +115,14 @@ class BackupEndToEndTest {
   }
 
   private static void assertDamageRefused(CliCluster cluster, Path backup) throws IOException {
-    Path file = backup.resolve("shard-0.gz");
+    Path file = backup.resolve("000001/shard-0.outcomes");
     byte[] intact = Files.readAllBytes(file);
     byte[] damaged = intact.clone();
     damaged[damaged.length - 5] ^= 1;
     Files.write(file, damaged);
     assertThat(cluster.tryCommand("recover --backup " + backup).stderr())
         .contains("cannot read " + file);
+    cluster.assertCommandError("backup --verify " + backup, "cannot read " + file);
     Files.write(file, intact);
   }
 

@@ -153,13 +153,11 @@ public record ClusterRecovery(
     progress.accept(description);
   }
 
-  /** Reads the shard's whole backup, first only for its checksum. */
   private Backup.Summary checkBackup(ShardClient shard) {
     if (backup == null) {
       return new Backup.Summary(ShardControls.NONE, 0, HistoryPath.NONE);
     }
-    backup.readFile(shard.index(), groups -> {});
-    return backup.readFile(shard.index(), groups -> groups.forEach(this::requireNames));
+    return backup.readShard(shard.index(), groups -> groups.forEach(this::requireNames));
   }
 
   /** A name that is added later would get the group's index, and with it the group. */
@@ -196,7 +194,7 @@ public record ClusterRecovery(
     // An open group is added last, since the shard stores its outcome under no other number.
     load.openIdBySequence().forEach(owners::addOwner);
     RestoredSequences restored = new RestoredSequences();
-    backup.readFile(
+    backup.readShard(
         shard.index(),
         groups ->
             groups.stream()
@@ -207,7 +205,7 @@ public record ClusterRecovery(
                 .forEach(group -> restored.addCandidate(group.group().id())));
     restored.readLedgers(ledgers, shard.index());
 
-    backup.readFile(
+    backup.readShard(
         shard.index(),
         groups -> {
           List<FinalGroup> page = new ArrayList<>();

@@ -5,6 +5,7 @@ import io.leglock.operations.ClusterException;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.feed.FeedEntries;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.message.client.RecoveryChange;
@@ -44,28 +45,59 @@ public record ShardClient(Sender client, int index) {
 
   /** Reads the shard's state. Its {@code nextPosition} is the outcome count. */
   RecoveryReply readState() {
-    return sendRequest(false, null, Long.MAX_VALUE, List.of());
+    return sendRequest(false, null, List.of());
   }
 
   Set<Integer> readDroppedEpochDays() {
     return readState().controls().listDroppedEpochDays();
   }
 
-  /** Passes on at least the outcomes that the shard had at the call, in feed order. */
+  /** Passes on the outcomes that the shard had at the call, in feed order. */
   void readOutcomes(Consumer<List<FinalGroup>> pageConsumer) {
-    long endPosition = readState().nextPosition();
-    for (long position = 0; position < endPosition; ) {
-      RecoveryReply page = sendRequest(false, null, position, List.of());
-      pageConsumer.accept(page.groups());
-      position = page.nextPosition();
+    RecoveryReply state = readState();
+    readPages(
+        state.feedOffset(),
+        0,
+        state.nextPosition(),
+        page -> pageConsumer.accept(page.decodeGroups()));
+  }
+
+  /**
+   * Passes on the stored bytes of the outcomes between two positions, which a state with {@code
+   * feedOffset} had. The shard reads the next page while {@code pageConsumer} runs.
+   */
+  void readPages(
+      long feedOffset, long startPosition, long endPosition, Consumer<FeedEntries> pageConsumer) {
+    CompletableFuture<RecoveryReply> nextPage = requestPage(startPosition, endPosition);
+    for (long position = startPosition; nextPage != null; ) {
+      RecoveryReply reply = awaitReply(nextPage);
+      if (reply.feedOffset() != feedOffset || reply.nextPosition() <= position) {
+        throw createHistoryError();
+      }
+      position = reply.nextPosition();
+      nextPage = requestPage(position, endPosition);
+      pageConsumer.accept(reply.page());
     }
+  }
+
+  ClusterException createHistoryError() {
+    return new ClusterException(
+        "shard %d was recovered or rolled back during the read: repeat the command"
+            .formatted(index));
+  }
+
+  private @Nullable CompletableFuture<RecoveryReply> requestPage(long position, long endPosition) {
+    return position < endPosition
+        ? client.sendRecoveryRequest(
+            index, requestId -> RecoveryRequest.ofPage(requestId, index, position, endPosition))
+        : null;
   }
 
   /** Passes on the replies that have the archived and the open groups of {@code ids}. */
   void readGroups(List<GroupId> ids, Consumer<RecoveryReply> replyConsumer) {
     for (int start = 0; start < ids.size(); ) {
       List<GroupId> batch = ids.subList(start, Math.min(ids.size(), start + MAX_BATCH_IDS));
-      RecoveryReply reply = sendRequest(false, null, Long.MAX_VALUE, batch);
+      RecoveryReply reply = sendRequest(false, null, batch);
       replyConsumer.accept(reply);
       start += reply.answeredIdCount();
     }
@@ -73,7 +105,7 @@ public record ShardClient(Sender client, int index) {
 
   /** Returns the IDs of the groups that have no outcome, by sequence number. */
   Map<Long, GroupId> stopShard() {
-    return sendRequest(true, null, Long.MAX_VALUE, List.of()).openGroups().stream()
+    return sendRequest(true, null, List.of()).openGroups().stream()
         .collect(Collectors.toMap(FinalGroup::sequence, open -> open.group().id()));
   }
 
@@ -129,7 +161,7 @@ public record ShardClient(Sender client, int index) {
     byte[] bytes = new Encoder().write(change).toByteArray();
     RecoveryReply reply =
         bytes.length <= MAX_CHANGE_BYTES
-            ? sendRequest(false, change, Long.MAX_VALUE, List.of())
+            ? sendRequest(false, change, List.of())
             : sendFragments(bytes);
     if (reply.stop() == null && change.ledgerEnds().isEmpty()) {
       throw new ClusterException("shard " + index + " is no longer stopped: repeat the command");
@@ -152,7 +184,14 @@ public record ShardClient(Sender client, int index) {
           sendRequest(
               requestId ->
                   new RecoveryRequest(
-                      requestId, index, false, null, Long.MAX_VALUE, List.of(), fragment));
+                      requestId,
+                      index,
+                      false,
+                      null,
+                      Long.MAX_VALUE,
+                      Long.MAX_VALUE,
+                      List.of(),
+                      fragment));
       if (fragment.isLast()) {
         return reply;
       }
@@ -160,14 +199,19 @@ public record ShardClient(Sender client, int index) {
   }
 
   private RecoveryReply sendRequest(
-      boolean stopsShard, @Nullable RecoveryChange change, long position, List<GroupId> ids) {
+      boolean stopsShard, @Nullable RecoveryChange change, List<GroupId> ids) {
     return sendRequest(
-        requestId -> new RecoveryRequest(requestId, index, stopsShard, change, position, ids));
+        requestId ->
+            new RecoveryRequest(requestId, index, stopsShard, change, Long.MAX_VALUE, ids));
   }
 
   private RecoveryReply sendRequest(LongFunction<RecoveryRequest> requestFactory) {
+    return awaitReply(client.sendRecoveryRequest(index, requestFactory));
+  }
+
+  private static RecoveryReply awaitReply(CompletableFuture<RecoveryReply> reply) {
     try {
-      return client.sendRecoveryRequest(index, requestFactory).join();
+      return reply.join();
     } catch (CompletionException e) {
       throw new ClusterException(
           Objects.requireNonNullElse(e.getCause(), e).getMessage()

@@ -7,23 +7,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.leglock.participant.ledger.EntryType;
 import io.leglock.participant.ledger.LedgerWriter;
 import io.leglock.participant.ledger.LockTerms;
-import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.cluster.TradeDateStatus.State;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Outcome;
-import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.ShardControls;
-import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.message.session.WatermarkExceptions;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
@@ -48,20 +43,10 @@ class BackupRecoveryTest {
   }
 
   @Test
-  void backupReplacesNoFileWhoseExistenceIsUnknown(@TempDir Path directory) throws IOException {
-    Path linkLoop =
-        Files.createSymbolicLink(directory.resolve("shard-0.gz"), Path.of("shard-0.gz"));
-
-    assertThatThrownBy(() -> new Backup(directory, "cluster").saveShard(source.shards.get(0)))
-        .isInstanceOf(FileSystemException.class);
-    assertThat(linkLoop).isSymbolicLink();
-  }
-
-  @Test
   void deletesNoOutcomeInARecoveryThatIsRefused() throws IOException {
     setDateState(0, State.DROPPED);
-    Backup backup = source.saveBackup(() -> {});
-    commitGroup(target, 0, GROUP);
+    Backup backup = source.saveBackup();
+    target.commitGroup(0, GROUP);
     target.appendLock(0, 1, createGroup("partial", 0, 1), EntryType.EXECUTED);
 
     assertThatThrownBy(() -> target.recoverShards(backup)).hasMessageContaining("incomplete");
@@ -81,7 +66,7 @@ class BackupRecoveryTest {
     source.applyChange(
         0, RecoveryChange.ofControls(new ShardControls(List.of(new Halt(7, 1)), List.of())));
     setDateState(1, State.CLOSED);
-    target.recoverShards(source.saveBackup(() -> {}));
+    target.recoverShards(source.saveBackup());
     assertThat(target.progressLines)
         .endsWith("Halted accounts: [A0007]. Closed trade dates: [2027-01-04].");
   }
@@ -89,10 +74,10 @@ class BackupRecoveryTest {
   /** Everything was rolled back, and a halt then used the group's sequence number. */
   @Test
   void movesACommittedGroupOffTheTombstoneOfAHalt() throws IOException {
-    commitGroup(source, 0, GROUP);
+    source.commitGroup(0, GROUP);
     target.getLedger(1).appendKey(EntryType.TOMBSTONE, 0, 0);
 
-    target.recoverShards(source.saveBackup(() -> {}));
+    target.recoverShards(source.saveBackup());
 
     assertThat(target.listOutcomes())
         .extracting(FinalGroup::sequence)
@@ -102,12 +87,12 @@ class BackupRecoveryTest {
 
   @Test
   void movesACommittedGroupOffASkippedSequenceThatAWatermarkHasPassed() throws IOException {
-    commitGroup(source, 0, GROUP);
+    source.commitGroup(0, GROUP);
     for (int venue : GROUP.listVenues()) {
       target.getLedger(venue).appendWatermark(0, new HistoryMark(1, 1), WatermarkExceptions.NONE);
     }
 
-    target.recoverShards(source.saveBackup(() -> {}));
+    target.recoverShards(source.saveBackup());
 
     assertThat(target.listOutcomes())
         .extracting(FinalGroup::sequence)
@@ -119,7 +104,7 @@ class BackupRecoveryTest {
   @ValueSource(booleans = {false, true})
   void keepsTheSequenceUnderWhichAnEarlierRecoveryRestoredAGroup(boolean hasAbortedAttempt)
       throws IOException {
-    commitGroup(source, 0, GROUP);
+    source.commitGroup(0, GROUP);
     if (hasAbortedAttempt) {
       target.appendLock(0, 2, GROUP, EntryType.RELEASED);
     }
@@ -134,7 +119,7 @@ class BackupRecoveryTest {
           new LockTerms(terms.order(), terms.fills(), List.of()));
     }
 
-    target.recoverShards(source.saveBackup(() -> {}));
+    target.recoverShards(source.saveBackup());
 
     assertThat(target.listOutcomes()).extracting(FinalGroup::sequence).containsExactly(1L);
     assertThat(target.listDifferences()).hasSize(hasAbortedAttempt ? 1 : 0);
@@ -142,7 +127,7 @@ class BackupRecoveryTest {
 
   @Test
   void takesNoSequenceFromTheRestoredExecutionOfAnotherAttempt() throws IOException {
-    commitGroup(source, 0, GROUP);
+    source.commitGroup(0, GROUP);
     LockTerms terms = RecoveryFixture.createTerms(GROUP, 0);
     target.getLedger(0).appendKey(EntryType.TOMBSTONE, 0, 0);
     target
@@ -154,7 +139,7 @@ class BackupRecoveryTest {
             new LockTerms(terms.order(), terms.fills(), List.of()));
     target.appendLock(1, 1, GROUP, EntryType.EXECUTED);
 
-    target.recoverShards(source.saveBackup(() -> {}));
+    target.recoverShards(source.saveBackup());
 
     assertThat(target.findings).anyMatch(finding -> finding.contains("ran twice"));
   }
@@ -183,8 +168,8 @@ class BackupRecoveryTest {
   @Test
   void keepsAPartlyDroppedDateThatHasTradedSinceTheBackup() throws IOException {
     Backup backup = saveBackupDuringDrop();
-    commitGroup(target, 0, GROUP);
-    commitGroup(target, 1, createGroup("later", GROUP.id().tradeDate(), 0, 1));
+    target.commitGroup(0, GROUP);
+    target.commitGroup(1, createGroup("later", GROUP.id().tradeDate(), 0, 1));
 
     target.recoverShards(backup);
 
@@ -193,7 +178,7 @@ class BackupRecoveryTest {
 
   @Test
   void reconcilesNoDateThatIsDroppedBetweenThePasses() {
-    commitGroup(source, 0, GROUP);
+    source.commitGroup(0, GROUP);
     Group open = createGroup("open", 0, 1);
     source.appendLock(0, 1, open);
 
@@ -214,7 +199,7 @@ class BackupRecoveryTest {
     }
     source.recoverShards(null, 1);
 
-    target.recoverShards(source.saveBackup(() -> {}));
+    target.recoverShards(source.saveBackup());
 
     assertThat(target.listOutcomes()).hasSize(groupCount).noneMatch(FinalGroup::mayLackLegs);
   }
@@ -224,7 +209,7 @@ class BackupRecoveryTest {
     source.appendLock(0, 0, GROUP, EntryType.EXECUTED);
     source.recoverShards(null, 1);
 
-    target.recoverShards(source.saveBackup(() -> {}));
+    target.recoverShards(source.saveBackup());
 
     assertThat(target.listOutcomes()).hasSize(1).isEqualTo(source.listOutcomes());
   }
@@ -239,7 +224,7 @@ class BackupRecoveryTest {
             new HistoryMark(77, source.shards.get(0).readState().nextSequence()),
             WatermarkExceptions.NONE);
 
-    target.recoverShards(source.saveBackup(() -> {}));
+    target.recoverShards(source.saveBackup());
 
     assertThat(target.shards.get(0).readState().stop()).isNull();
   }
@@ -247,7 +232,7 @@ class BackupRecoveryTest {
   @Test
   void refusesALedgerThatEndsBeforeAGroupThatWasOpenDuringTheBackup() throws IOException {
     source.beginGroup(GROUP);
-    Backup backup = source.saveBackup(() -> {});
+    Backup backup = source.saveBackup();
     target.getLedger(2).appendWatermark(0, new HistoryMark(77, 1), WatermarkExceptions.NONE);
 
     assertThatThrownBy(() -> target.recoverShards(backup))
@@ -255,22 +240,15 @@ class BackupRecoveryTest {
   }
 
   private Backup saveBackupDuringDrop() throws IOException {
-    commitGroup(source, 0, GROUP);
+    source.commitGroup(0, GROUP);
     setDateState(0, State.CLOSED);
-    return source.saveBackup(() -> setDateState(1, State.DROPPED));
+    setDateState(1, State.DROPPED);
+    return source.saveBackup();
   }
 
   private void setDateState(int shard, State state) {
     TradeDateStatus date = new TradeDateStatus(EPOCH_DAY, state, 0, 0);
     source.applyChange(
         shard, RecoveryChange.ofControls(new ShardControls(List.of(), List.of(date))));
-  }
-
-  private static void commitGroup(RecoveryFixture cluster, long sequence, Group group) {
-    cluster.decideCommit(sequence, group);
-    cluster.deliverMessage(Address.ofVenue(0), new Resolved(0, sequence, Verdict.COMMIT, 0));
-    group
-        .listVenues()
-        .forEach(venue -> cluster.appendLock(venue, sequence, group, EntryType.EXECUTED));
   }
 }

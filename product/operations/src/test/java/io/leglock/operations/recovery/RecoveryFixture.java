@@ -16,6 +16,7 @@ import io.leglock.protocol.actor.WireDelivery;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Fill;
@@ -36,6 +37,7 @@ import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.Submit;
+import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.session.Logon;
@@ -91,9 +93,15 @@ final class RecoveryFixture {
   private final Map<Integer, LedgerWriter> ledgerWriters = new HashMap<>();
   private final ArrayDeque<ClientReply> replies = new ArrayDeque<>();
   private final ArrayDeque<Runnable> logonReplies = new ArrayDeque<>();
+  private long epoch;
   private long nowNs = STEP_NS;
 
   RecoveryFixture(Path root) {
+    this(root, 1);
+  }
+
+  /** {@code seed} determines the history IDs. */
+  RecoveryFixture(Path root, long seed) {
     this.root = root;
     Topology topology =
         new Topology(
@@ -113,7 +121,7 @@ final class RecoveryFixture {
             this::onMessage,
             log,
             ArchiveStore.createInMemory()::openArchive,
-            new Random(1),
+            new Random(seed),
             new Metrics(),
             () -> 1_800_000_000_000L,
             nowNs);
@@ -164,6 +172,24 @@ final class RecoveryFixture {
     }
   }
 
+  /** Closes a committed group, whose date can then be dropped. */
+  void acknowledgeGroup(long sequence, Group group) {
+    for (int venue : group.listVenues()) {
+      deliverMessage(Address.ofVenue(venue), new Resolved(0, sequence, Verdict.COMMIT, epoch));
+    }
+  }
+
+  void changeTradeDate(TradeDateChange change) {
+    deliverMessage(CLIENT, new TradeDateRequest(3, 0, change, Long.MAX_VALUE));
+  }
+
+  /** Commits {@code group} at its shard, and executes it in the ledgers. */
+  void commitGroup(long sequence, Group group) {
+    decideCommit(sequence, group);
+    deliverMessage(Address.ofVenue(0), new Resolved(0, sequence, Verdict.COMMIT, 0));
+    group.listVenues().forEach(venue -> appendLock(venue, sequence, group, EntryType.EXECUTED));
+  }
+
   /** Appends RESERVED and then {@code laterEntries} to the ledger of {@code venue}. */
   void appendLock(int venue, long sequence, Group group, EntryType... laterEntries) {
     getLedger(venue).appendTerms(EntryType.RESERVED, 0, sequence, createTerms(group, venue));
@@ -189,13 +215,37 @@ final class RecoveryFixture {
     ledgerWriters.put(venue, writer);
   }
 
-  Backup saveBackup(Runnable actionBetweenShards) throws IOException {
-    Backup backup = new Backup(root.resolve("backup"), CLUSTER_ID);
-    backup.saveShard(shards.get(0));
-    actionBetweenShards.run();
-    backup.saveShard(shards.get(1));
-    Files.createFile(RecordFile.ofDirectory(backup.directory()).path());
-    return backup;
+  /** Adds a link to the chain in {@code backup}. */
+  Backup saveBackup() throws IOException {
+    return saveBackup(root.resolve("backup"), shards);
+  }
+
+  static Backup saveBackup(Path directory, List<ShardClient> shards) throws IOException {
+    new BackupWriter(directory, CLUSTER_ID, shards, RecoveryFixture::exportConfig, line -> {})
+        .writeLink();
+    return Backup.openVerified(directory, CLUSTER_ID, SHARD_COUNT);
+  }
+
+  private static void exportConfig(Path link) {
+    try {
+      Files.writeString(RecordFile.ofDirectory(link).path(), "config");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the shards, which run {@code action} before each request for a page. */
+  List<ShardClient> interceptPages(Runnable action) {
+    ShardClient.Sender sender =
+        (shard, requestFactory) -> {
+          synchronized (this) {
+            if (requestFactory.apply(2).position() != Long.MAX_VALUE) {
+              action.run();
+            }
+            return sendRecoveryRequest(shard, requestFactory);
+          }
+        };
+    return shards.stream().map(shard -> new ShardClient(sender, shard.index())).toList();
   }
 
   /** Stops {@code shard}, applies {@code change} and resumes it. */
@@ -269,7 +319,7 @@ final class RecoveryFixture {
         .orElseThrow();
   }
 
-  private CompletableFuture<RecoveryReply> sendRecoveryRequest(
+  private synchronized CompletableFuture<RecoveryReply> sendRecoveryRequest(
       int unusedShard, LongFunction<RecoveryRequest> requestFactory) {
     ClientReply reply = sendRequest(requestFactory.apply(2));
 
@@ -277,7 +327,7 @@ final class RecoveryFixture {
     return CompletableFuture.completedFuture((RecoveryReply) reply);
   }
 
-  private void addFinding(GroupId id, String finding) {
+  private synchronized void addFinding(GroupId id, String finding) {
     findings.add(id.text() + ": " + finding);
   }
 
@@ -308,6 +358,7 @@ final class RecoveryFixture {
 
   private void onMessage(Address receiver, Message message) {
     if (message instanceof Logon logon) {
+      epoch = logon.shard() == 0 ? logon.epoch() : epoch;
       LogonReply reply =
           new LogonReply(logon.shard(), logon.term(), nowNs, true, 1, 500, 0, ShardProgress.NONE);
       logonReplies.add(() -> lane.onMessage(receiver, reply, nowNs));

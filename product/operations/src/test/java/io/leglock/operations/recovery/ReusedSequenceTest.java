@@ -245,7 +245,7 @@ class ReusedSequenceTest {
   private Backup saveBackup() throws IOException {
     RecoveryFixture source = new RecoveryFixture(root.resolve("source"));
     commitGroup(source);
-    return source.saveBackup(() -> {});
+    return source.saveBackup();
   }
 
   private static void commitGroup(RecoveryFixture fixture) {
