@@ -333,7 +333,9 @@ abstract class RecoveryCommand implements Callable<Integer> {
       ledgerSet.acceptEmptiedLedgers();
       try (Reconciler reconciler = new Reconciler(shards, ledgerSet)) {
         long outcomeCount = reconciler.scanRanges();
-        Thread.sleep(config.computeMaxLockTtlMs() + TERMINATION_MS);
+        if (reconciler.hasDifferingRange()) {
+          Thread.sleep(config.computeMaxLockTtlMs() + TERMINATION_MS);
+        }
         long differenceCount =
             reconciler.reportDifferences(
                 markets, (id, finding) -> printFinding(markets, id, finding));

@@ -45,6 +45,11 @@ public final class ParallelTasks {
         });
   }
 
+  /** Runs all {@code tasks} at once, and fails like {@link #mapInputs}. */
+  public static void runTasks(Runnable... tasks) {
+    forEachInput(List.of(tasks), tasks.length, Runnable::run);
+  }
+
   /** Returns the result of a task, or throws its unchecked exception. */
   public static <R> R awaitResult(Future<R> result) {
     try {

@@ -7,6 +7,7 @@ import io.leglock.checker.format.JsonDocument;
 import io.leglock.checker.model.Fault;
 import io.leglock.checker.model.Rule;
 import io.leglock.harness.audit.ClusterAudit;
+import io.leglock.harness.audit.LedgerExporter;
 import io.leglock.operations.ClusterSpec;
 import io.leglock.operations.Provisioner;
 import io.leglock.participant.ledger.EntryType;
@@ -24,9 +25,11 @@ import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.log.FileLog;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -152,6 +155,15 @@ class CheckCommandTest {
                 .toArray(String[]::new));
   }
 
+  /** The command writes bytes to this JVM's own standard output. */
+  private String exportLedgers() throws IOException {
+    ClusterDirectory cluster = new ClusterDirectory(directory);
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    LedgerExporter.exportLedgers(
+        ClusterAudit.listLocalLedgers(cluster), null, false, cluster.readMarkets(), bytes);
+    return bytes.toString(StandardCharsets.UTF_8);
+  }
+
   private void writeInput(Input input) throws IOException {
     Files.writeString(directory.resolve("history"), input.history().replace('\'', '"'));
     Files.writeString(directory.resolve("ledger"), input.ledger().replace('\'', '"'));
@@ -240,8 +252,8 @@ class CheckCommandTest {
       writeLedger(ledger, EntryType.EXECUTED);
     }
 
-    assertThat(runCommand("ledger export --dir $D")).as("%s", err).isZero();
-    assertThat(out.toString())
+    String export = exportLedgers();
+    assertThat(export)
         .hasLineCount(4)
         .endsWith(
             """
@@ -249,7 +261,7 @@ class CheckCommandTest {
         "symbol":"S0001","side":"BUY","quantity":10,"fills":[{"quantity":10,"price":"100.01"}],\
         "venueMicros":99,"hostMicros":20,"shard":0,"sequence":5}
         """);
-    writeInput(new Input(COMMITTED, out.toString()));
+    writeInput(new Input(COMMITTED, export));
     assertThat(runCommand("check --ledger $D/ledger --history $D/history --output $D/exported"))
         .isZero();
     assertThat(runCommand("check --dir $D --history $D/history --output $D/direct")).isZero();
@@ -282,8 +294,7 @@ class CheckCommandTest {
     assertIncomplete("--dir $D", "V01/ledger or its first segment is missing");
 
     writeLedger(ledgers.get(1), EntryType.EXECUTED);
-    assertThat(runCommand("ledger export --dir $D")).isZero();
-    writeInput(new Input(UNKNOWN, String.join("\n", out.toString().lines().limit(2).toList())));
+    writeInput(new Input(UNKNOWN, String.join("\n", exportLedgers().lines().limit(2).toList())));
     assertIncomplete("--ledger $D/ledger", "the ledger of V01 has 0 of its 2 exported lines");
   }
 

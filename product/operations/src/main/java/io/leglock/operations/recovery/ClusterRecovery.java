@@ -104,12 +104,13 @@ public record ClusterRecovery(
       reconciler.scanRanges();
       reconciler.loadEvidence();
       for (ShardClient shard : shards) {
-        reconciler.readEvidence(shard, page -> page.forEach(this::requireLedgerEvents));
+        reconciler.readEvidence(shard.index(), page -> page.forEach(this::requireLedgerEvents));
       }
       ledgers.requireWholeLedgers();
 
       for (ShardLoad load : loads) {
-        reconciler.readEvidence(load.shard(), page -> loadLedgers(load, page, lackingVenues));
+        reconciler.readEvidence(
+            load.shard().index(), page -> loadLedgers(load, page, lackingVenues));
       }
       loads.forEach(this::abortGroupsOfConflictingLedgers);
       loads.forEach(this::reportOpenGroups);

@@ -22,6 +22,7 @@ import java.util.function.Function;
 
 /**
  * Collects the {@link GroupEvidence} of any number of groups on disk, and reads it back in pages.
+ * Each venue and each shard may have a thread of its own.
  */
 final class EvidenceSpool implements AutoCloseable {
   private static final int RANGE_SIZE = 1_024;
@@ -31,7 +32,6 @@ final class EvidenceSpool implements AutoCloseable {
   private final ScratchFile file = new ScratchFile();
   private final Map<Integer, SortedMap<Long, Range>> rangesByShard = new HashMap<>();
   private final Map<Range, Encoder> bufferByRange = new HashMap<>();
-  private final Encoder entry = new Encoder();
   private long bufferedBytes;
 
   private enum Source {
@@ -44,39 +44,46 @@ final class EvidenceSpool implements AutoCloseable {
     final List<ScratchFile.Chunk> chunks = new ArrayList<>();
   }
 
+  /** The entries of a page are read by {@code rank}, so the threads' timing has no effect. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Entry(int rank, long sequence, byte[] bytes) {}
+
   /** Inputs from before and after a rollback can give one sequence number to two groups. */
   private record AttemptKey(long sequence, GroupId id) {}
 
   void addEvent(LedgerEvent event) {
-    entry.clear().writeEnum(Source.LEDGER).writeEnum(event.event()).writeInt(event.venue());
+    Encoder entry =
+        new Encoder().writeEnum(Source.LEDGER).writeEnum(event.event()).writeInt(event.venue());
     entry.write(event.order()).writeList(event.fills()).writeIntList(event.venues());
     entry.writeSignedLong(event.venueMicros()).writeSignedLong(event.hostMicros());
-    addEntry(event.shard(), event.sequence());
+    addEntry(event.shard(), new Entry(1 + event.venue(), event.sequence(), entry.toByteArray()));
   }
 
   void addStoredGroup(int shard, FinalGroup group) {
-    entry.clear().writeEnum(Source.SHARD).write(group);
-    addEntry(shard, group.sequence());
+    byte[] bytes = new Encoder().writeEnum(Source.SHARD).write(group).toByteArray();
+    addEntry(shard, new Entry(Integer.MAX_VALUE, group.sequence(), bytes));
   }
 
   void addBackupGroup(int shard, FinalGroup group) {
-    entry.clear().writeEnum(Source.BACKUP).write(group);
-    addEntry(shard, group.sequence());
+    byte[] bytes = new Encoder().writeEnum(Source.BACKUP).write(group).toByteArray();
+    addEntry(shard, new Entry(0, group.sequence(), bytes));
   }
 
-  private void addEntry(int shard, long sequence) {
-    Range range = getRanges(shard).computeIfAbsent(sequence / RANGE_SIZE, unused -> new Range());
+  private synchronized void addEntry(int shard, Entry entry) {
+    Range range =
+        getRanges(shard).computeIfAbsent(entry.sequence / RANGE_SIZE, unused -> new Range());
     bufferByRange
         .computeIfAbsent(range, unused -> new Encoder())
-        .writeLong(sequence)
-        .writeBytes(entry.toByteArray());
-    bufferedBytes += entry.getLength();
+        .writeInt(entry.rank)
+        .writeLong(entry.sequence)
+        .writeBytes(entry.bytes);
+    bufferedBytes += entry.bytes.length;
     if (bufferedBytes >= MAX_BUFFERED_BYTES) {
       flushBuffers();
     }
   }
 
-  private void flushBuffers() {
+  private synchronized void flushBuffers() {
     bufferByRange.forEach(
         (range, buffer) ->
             range.chunks.add(
@@ -105,22 +112,26 @@ final class EvidenceSpool implements AutoCloseable {
 
   private List<GroupEvidence> readPage(
       int shard, Range range, long startSequence, long endSequence) {
-    Map<AttemptKey, GroupEvidence> evidenceByAttempt = new LinkedHashMap<>();
+    List<Entry> entries = new ArrayList<>();
     for (ScratchFile.Chunk chunk : range.chunks) {
-      Decoder in = new Decoder(file.readChunk(chunk));
-      while (in.hasRemaining()) {
-        long sequence = in.readLong();
-        byte[] bytes = in.readBytes();
-        if (sequence >= startSequence && sequence < endSequence) {
-          readEntry(
-              new Decoder(bytes),
-              shard,
-              sequence,
-              id ->
-                  evidenceByAttempt.computeIfAbsent(
-                      new AttemptKey(sequence, id), unused -> new GroupEvidence(sequence, id)));
+      for (Decoder in = new Decoder(file.readChunk(chunk)); in.hasRemaining(); ) {
+        Entry entry = new Entry(in.readInt(), in.readLong(), in.readBytes());
+        if (entry.sequence >= startSequence && entry.sequence < endSequence) {
+          entries.add(entry);
         }
       }
+    }
+    entries.sort(Comparator.comparingInt(Entry::rank));
+    Map<AttemptKey, GroupEvidence> evidenceByAttempt = new LinkedHashMap<>();
+    for (Entry entry : entries) {
+      readEntry(
+          new Decoder(entry.bytes),
+          shard,
+          entry.sequence,
+          id ->
+              evidenceByAttempt.computeIfAbsent(
+                  new AttemptKey(entry.sequence, id),
+                  unused -> new GroupEvidence(entry.sequence, id)));
     }
     return evidenceByAttempt.values().stream()
         .sorted(Comparator.comparingLong(GroupEvidence::getSequence))
@@ -158,7 +169,7 @@ final class EvidenceSpool implements AutoCloseable {
     }
   }
 
-  private SortedMap<Long, Range> getRanges(int shard) {
+  private synchronized SortedMap<Long, Range> getRanges(int shard) {
     return rangesByShard.computeIfAbsent(shard, unused -> new TreeMap<>());
   }
 

@@ -2,6 +2,7 @@ package io.leglock.operations.recovery;
 
 import io.leglock.operations.AdminClient;
 import io.leglock.operations.ClusterException;
+import io.leglock.operations.ParallelTasks;
 import io.leglock.participant.ledger.LedgerEvent;
 import io.leglock.participant.ledger.LedgerReader;
 import io.leglock.participant.ledger.StoredLedger;
@@ -41,6 +42,9 @@ public final class LedgerSet {
   private final Map<Integer, GroupId> conflictingIdByVenue = new TreeMap<>();
   private boolean acceptsEmptiedLedgers;
 
+  /** One file of a ledger. It starts with a checkpoint, so it can be read alone. */
+  record Segment(StoredLedger ledger, long number) {}
+
   public LedgerSet(List<Path> directoryByVenue, String clusterId, Set<Integer> incompleteVenues) {
     this.directoryByVenue = directoryByVenue;
     this.clusterId = clusterId;
@@ -73,7 +77,7 @@ public final class LedgerSet {
   void readEvents(Consumer<LedgerEvent> eventConsumer) {
     readerByVenue.clear();
     for (int venue = 0; venue < directoryByVenue.size(); venue++) {
-      StoredLedger ledger = new StoredLedger(directoryByVenue.get(venue), clusterId, venue);
+      StoredLedger ledger = getLedger(venue);
       try {
         StoredLedger.Scan scan = ledger.scanEvents(eventConsumer);
         readerByVenue.add(scan.reader());
@@ -82,16 +86,53 @@ public final class LedgerSet {
         }
         droppedEpochDays.addAll(ledger.readDroppedEpochDays());
         droppedEpochDays.addAll(scan.reader().getDroppedEpochDays());
-        if (scan.problem() != null && acceptsEmptiedLedgers) {
-          // This throws for any other problem.
-          ledger.readEvents(event -> {});
-        } else if (scan.problem() != null) {
+        if (scan.problem() != null) {
           reportIncomplete(venue, scan.problem());
         }
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
     }
+  }
+
+  /** Returns each ledger's segments in order. None of the lists is empty. */
+  List<List<Segment>> listSegmentsByVenue() {
+    return ParallelTasks.mapInputs(
+        IntStream.range(0, directoryByVenue.size()).mapToObj(this::getLedger).toList(),
+        ParallelTasks.CORE_COUNT,
+        this::listSegments);
+  }
+
+  private List<Segment> listSegments(StoredLedger ledger) {
+    try {
+      if (acceptsEmptiedLedgers) {
+        ledger.requireNoGap();
+      }
+      return ledger.listSegments().stream().map(number -> new Segment(ledger, number)).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * May be called from any thread. After {@link #acceptEmptiedLedgers}, it throws at damage, which
+   * {@link #readEvents} otherwise reports.
+   */
+  void readSegment(Segment segment, Consumer<LedgerEvent> eventConsumer) {
+    try {
+      LedgerReader reader = segment.ledger.createReader(eventConsumer);
+      if (acceptsEmptiedLedgers) {
+        segment.ledger.readSegment(segment.number, reader);
+      } else {
+        segment.ledger.scanSegment(segment.number, reader);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private StoredLedger getLedger(int venue) {
+    return new StoredLedger(directoryByVenue.get(venue), clusterId, venue);
   }
 
   /** Throws if a ledger belongs to another cluster or venue. */

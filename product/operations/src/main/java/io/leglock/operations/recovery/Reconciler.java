@@ -1,8 +1,10 @@
 package io.leglock.operations.recovery;
 
+import static io.leglock.operations.ParallelTasks.CORE_COUNT;
+import static io.leglock.operations.ParallelTasks.MAX_THREAD_COUNT;
+
+import io.leglock.operations.ParallelTasks;
 import io.leglock.participant.ledger.LedgerEvent;
-import io.leglock.participant.ledger.LockEvent;
-import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
@@ -10,29 +12,30 @@ import io.leglock.protocol.group.Units;
 import io.leglock.protocol.group.VenueOrder;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.commit.Execution;
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
+import org.agrona.CloseHelper;
 
 /**
- * Compares shards with the venues' ledgers. The first pass keeps only a checksum and a bit set for
- * each range of sequence numbers. The second copies the ranges that differ to an {@link
- * EvidenceSpool}.
+ * Compares shards with the venues' ledgers. The first pass reads all shards and ledger segments in
+ * parallel, into a {@link RangeTable} for each shard. The second reads only what has the ranges
+ * that differ, and copies those to an {@link EvidenceSpool}. See journal/parallel-reconcile.md.
  */
 public final class Reconciler implements AutoCloseable {
-  private static final int RANGE_SIZE = 1_024;
-
-  private final List<ShardClient> shards;
   private final LedgerSet ledgers;
-  private final Map<Integer, ShardScan> scanByShard = new HashMap<>();
+  private final ScratchFile rangeFile = new ScratchFile();
   private final EvidenceSpool spool = new EvidenceSpool();
+  private final List<ShardScan> scanByShard;
+
+  /** Has the segments that were complete before the first pass. */
+  private final Map<LedgerSet.Segment, SequenceBounds> boundsBySegment = new ConcurrentHashMap<>();
 
   /** One venue's part of a committed group, with the fills in lots and ticks. */
   record VenueExecution(VenueOrder order, List<Fill> fills) {
@@ -44,58 +47,44 @@ public final class Reconciler implements AutoCloseable {
               .map(fill -> fill.withUnits(Units.NUMBERED))
               .toList());
     }
+  }
 
-    long computeChecksum() {
-      CRC32C checksum = new CRC32C();
-      checksum.update(new Encoder().write(order).writeList(fills).toByteArray());
-      return checksum.getValue() + 1;
+  /** The lowest and the highest sequence number of each shard in one segment. */
+  private static final class SequenceBounds {
+    final long[] minSequenceByShard;
+    final long[] maxSequenceByShard;
+
+    SequenceBounds(int shardCount) {
+      minSequenceByShard = new long[shardCount];
+      maxSequenceByShard = new long[shardCount];
+      Arrays.fill(minSequenceByShard, Long.MAX_VALUE);
+    }
+
+    void addSequence(int shard, long sequence) {
+      minSequenceByShard[shard] = Math.min(minSequenceByShard[shard], sequence);
+      maxSequenceByShard[shard] = Math.max(maxSequenceByShard[shard], sequence);
+    }
+
+    boolean hasDifferingRange(ShardScan scan) {
+      return scan.hasDifferingRange(
+          minSequenceByShard[scan.getShard()], maxSequenceByShard[scan.getShard()]);
     }
   }
 
-  private static final class Range {
-    final BitSet storedSequences = new BitSet(RANGE_SIZE);
-    long checksumDifference;
-    int openLockCount;
-    boolean hasIncompleteGroup;
-
-    boolean hasDifference() {
-      return checksumDifference != 0 || openLockCount != 0 || hasIncompleteGroup;
-    }
-  }
-
-  private static final class ShardScan {
-    final Map<Long, Range> ranges = new HashMap<>();
-    final Set<Integer> droppedEpochDays = new HashSet<>();
-
-    long maxSequence = -1;
-
-    Range getRange(long sequence) {
-      maxSequence = Math.max(maxSequence, sequence);
-      return ranges.computeIfAbsent(sequence / RANGE_SIZE, unused -> new Range());
-    }
-
-    boolean isInDifferingRange(long sequence) {
-      return sequence <= maxSequence && getRange(sequence).hasDifference();
-    }
-
-    boolean isDropped(GroupId id) {
-      return droppedEpochDays.contains(id.epochDay());
-    }
-  }
-
+  /** {@code shards} has every shard, in order. */
   public Reconciler(List<ShardClient> shards, LedgerSet ledgers) {
-    this.shards = shards;
     this.ledgers = ledgers;
+    scanByShard = shards.stream().map(shard -> new ShardScan(shard, rangeFile)).toList();
   }
 
   /** Skips {@code epochDays} as if {@code shard} had dropped them. */
   void skipTradeDates(ShardClient shard, Set<Integer> epochDays) {
-    getScan(shard).droppedEpochDays.addAll(epochDays);
+    scanByShard.get(shard.index()).skipTradeDates(epochDays);
   }
 
   /** Adds a {@link GroupEvidence#backupGroup}. Call it before the first pass. */
   void addBackupGroup(ShardClient shard, FinalGroup group) {
-    getScan(shard).getRange(group.sequence()).hasIncompleteGroup = true;
+    scanByShard.get(shard.index()).addIncompleteGroup(group.sequence());
     spool.addBackupGroup(shard.index(), group);
   }
 
@@ -103,24 +92,52 @@ public final class Reconciler implements AutoCloseable {
    * Runs the first pass, and returns the outcome count. Groups that begin later are not compared.
    */
   public long scanRanges() {
-    for (ShardClient shard : shards) {
-      ShardScan scan = getScan(shard);
-      scan.droppedEpochDays.addAll(shard.readDroppedEpochDays());
-      shard.readOutcomes(
-          groups -> groups.forEach(group -> addOutcome(scan.getRange(group.sequence()), group)));
+    ParallelTasks.forEachInput(scanByShard, MAX_THREAD_COUNT, ShardScan::startScan);
+    ParallelTasks.runTasks(
+        this::scanLedgers,
+        () -> ParallelTasks.forEachInput(scanByShard, MAX_THREAD_COUNT, ShardScan::scanOutcomes));
+    return scanByShard.stream().mapToLong(ShardScan::getOutcomeCount).sum();
+  }
+
+  /**
+   * The segments that still grow come first. So the ledgers end close to the scanned outcomes, and
+   * few ranges differ only because of the trading meanwhile.
+   */
+  private void scanLedgers() {
+    List<LedgerSet.Segment> lastSegments = new ArrayList<>();
+    List<LedgerSet.Segment> endedSegments = new ArrayList<>();
+    for (List<LedgerSet.Segment> segments : ledgers.listSegmentsByVenue()) {
+      lastSegments.add(segments.get(segments.size() - 1));
+      endedSegments.addAll(segments.subList(0, segments.size() - 1));
     }
-    readLedgers((scan, event) -> addEvent(scan.getRange(event.sequence()), event));
-    return scanByShard.values().stream()
-        .flatMap(scan -> scan.ranges.values().stream())
-        .mapToLong(range -> range.storedSequences.cardinality())
-        .sum();
+    ParallelTasks.forEachInput(lastSegments, CORE_COUNT, this::scanSegment);
+    ParallelTasks.forEachInput(
+        endedSegments, CORE_COUNT, segment -> boundsBySegment.put(segment, scanSegment(segment)));
+  }
+
+  private SequenceBounds scanSegment(LedgerSet.Segment segment) {
+    SequenceBounds bounds = new SequenceBounds(scanByShard.size());
+    ledgers.readSegment(
+        segment,
+        event -> {
+          if (isCompared(event)) {
+            bounds.addSequence(event.shard(), event.sequence());
+            scanByShard.get(event.shard()).addEvent(event);
+          }
+        });
+    return bounds;
+  }
+
+  /** Returns false if the first pass has shown that all its groups agree. */
+  public boolean hasDifferingRange() {
+    return scanByShard.stream().anyMatch(scan -> scan.hasDifferingRange(0, Long.MAX_VALUE));
   }
 
   /** Runs the second pass, and returns how many groups it passed to {@code reporter}. */
   public long reportDifferences(Markets markets, BiConsumer<GroupId, String> reporter) {
     loadEvidence();
     AtomicLong differenceCount = new AtomicLong();
-    for (ShardClient shard : shards) {
+    for (int shard = 0; shard < scanByShard.size(); shard++) {
       readEvidence(
           shard,
           page -> {
@@ -142,29 +159,45 @@ public final class Reconciler implements AutoCloseable {
 
   /** Runs the second pass. */
   void loadEvidence() {
-    readLedgers(
-        (scan, event) -> {
-          if (scan.isInDifferingRange(event.sequence())) {
+    if (!hasDifferingRange()) {
+      return;
+    }
+    ParallelTasks.forEachInput(
+        ledgers.listSegmentsByVenue(),
+        CORE_COUNT,
+        segments -> segments.stream().filter(this::mayHaveEvidence).forEach(this::spoolEvents));
+    ParallelTasks.forEachInput(
+        scanByShard,
+        MAX_THREAD_COUNT,
+        scan -> scan.readDifferingOutcomes(group -> spool.addStoredGroup(scan.getShard(), group)));
+  }
+
+  private boolean mayHaveEvidence(LedgerSet.Segment segment) {
+    SequenceBounds bounds = boundsBySegment.get(segment);
+    return bounds == null || scanByShard.stream().anyMatch(bounds::hasDifferingRange);
+  }
+
+  private void spoolEvents(LedgerSet.Segment segment) {
+    ledgers.readSegment(
+        segment,
+        event -> {
+          if (isCompared(event)
+              && scanByShard.get(event.shard()).isInDifferingRange(event.sequence())) {
             spool.addEvent(event);
           }
         });
-    for (ShardClient shard : shards) {
-      ShardScan scan = getScan(shard);
-      shard.readOutcomes(
-          groups ->
-              groups.stream()
-                  .filter(group -> scan.isInDifferingRange(group.sequence()))
-                  .forEach(group -> spool.addStoredGroup(shard.index(), group)));
-      // A date may have been dropped during the passes.
-      scan.droppedEpochDays.addAll(shard.readDroppedEpochDays());
-    }
+  }
+
+  private boolean isCompared(LedgerEvent event) {
+    return event.shard() < scanByShard.size()
+        && !scanByShard.get(event.shard()).isDropped(event.order().id());
   }
 
   /** Passes on every group of the ranges that differ, in sequence order. */
-  void readEvidence(ShardClient shard, Consumer<List<GroupEvidence>> pageConsumer) {
-    ShardScan scan = getScan(shard);
+  void readEvidence(int shard, Consumer<List<GroupEvidence>> pageConsumer) {
+    ShardScan scan = scanByShard.get(shard);
     spool.readPages(
-        shard.index(),
+        shard,
         page ->
             pageConsumer.accept(
                 page.stream().filter(evidence -> !scan.isDropped(evidence.getId())).toList()));
@@ -172,7 +205,7 @@ public final class Reconciler implements AutoCloseable {
 
   @Override
   public void close() {
-    spool.close();
+    CloseHelper.closeAll(spool, rangeFile);
   }
 
   /** Returns what the ledgers must have for {@code stored}, in venue order. */
@@ -184,39 +217,5 @@ public final class Reconciler implements AutoCloseable {
             .map(execution -> VenueExecution.of(execution.order(), execution.fills()))
             .toList()
         : List.of();
-  }
-
-  private static void addOutcome(Range range, FinalGroup group) {
-    range.storedSequences.set((int) (group.sequence() % RANGE_SIZE));
-    range.hasIncompleteGroup |= group.mayLackLegs();
-    listExecutions(group)
-        .forEach(execution -> range.checksumDifference += execution.computeChecksum());
-  }
-
-  private static void addEvent(Range range, LedgerEvent event) {
-    range.hasIncompleteGroup |= !range.storedSequences.get((int) (event.sequence() % RANGE_SIZE));
-    range.openLockCount +=
-        switch (event.event()) {
-          case RESERVED -> 1;
-          case REJECTED, IN_DOUBT -> 0;
-          case EXECUTED, RELEASED, EXPIRED, DISCARDED -> event.venues().isEmpty() ? 0 : -1;
-        };
-    if (event.event() == LockEvent.EXECUTED) {
-      range.checksumDifference -= VenueExecution.of(event.order(), event.fills()).computeChecksum();
-    }
-  }
-
-  private void readLedgers(BiConsumer<ShardScan, LedgerEvent> eventConsumer) {
-    ledgers.readEvents(
-        event -> {
-          ShardScan scan = scanByShard.get(event.shard());
-          if (scan != null && !scan.droppedEpochDays.contains(event.order().id().epochDay())) {
-            eventConsumer.accept(scan, event);
-          }
-        });
-  }
-
-  private ShardScan getScan(ShardClient shard) {
-    return scanByShard.computeIfAbsent(shard.index(), unused -> new ShardScan());
   }
 }

@@ -3,7 +3,6 @@ package io.leglock.operations.recovery;
 import io.leglock.operations.ClusterException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.LongBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
@@ -31,7 +30,7 @@ final class ScratchFile implements AutoCloseable {
                     StandardOpenOption.DELETE_ON_CLOSE));
   }
 
-  Chunk appendChunk(ByteBuffer bytes) {
+  synchronized Chunk appendChunk(ByteBuffer bytes) {
     return runOperation(
         () -> {
           Chunk chunk = new Chunk(channel.position(), bytes.remaining());
@@ -59,13 +58,10 @@ final class ScratchFile implements AutoCloseable {
    * Returns {@code count} zeros outside the heap. They are written first, so that a full disk
    * throws here.
    */
-  LongBuffer allocateLongs(int count) {
-    Chunk chunk = appendChunk(ByteBuffer.allocate(count * Long.BYTES));
+  ByteBuffer allocateBytes(int count) {
+    Chunk chunk = appendChunk(ByteBuffer.allocate(count));
     return runOperation(
-        () ->
-            channel
-                .map(FileChannel.MapMode.READ_WRITE, chunk.offset(), chunk.length())
-                .asLongBuffer());
+        () -> channel.map(FileChannel.MapMode.READ_WRITE, chunk.offset(), chunk.length()));
   }
 
   @Override

@@ -31,8 +31,11 @@ final class SequenceOwners {
   private LongBuffer allocateRange() {
     if (!freeHashes.hasRemaining()) {
       freeHashes =
-          file.allocateLongs(
-              RANGE_SIZE * Math.min(hashesByRange.size() + 1, MAX_RANGES_PER_MAPPING));
+          file.allocateBytes(
+                  Long.BYTES
+                      * RANGE_SIZE
+                      * Math.min(hashesByRange.size() + 1, MAX_RANGES_PER_MAPPING))
+              .asLongBuffer();
     }
     LongBuffer hashes = freeHashes.slice(freeHashes.position(), RANGE_SIZE);
     freeHashes.position(freeHashes.position() + RANGE_SIZE);

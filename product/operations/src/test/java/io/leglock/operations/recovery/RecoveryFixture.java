@@ -46,6 +46,7 @@ import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.control.RecordFile;
 import io.leglock.storage.archive.ArchiveStore;
+import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.log.MemoryLog;
 import io.leglock.storage.log.SegmentRewriter;
 import java.io.IOException;
@@ -331,7 +332,7 @@ final class RecoveryFixture {
     findings.add(id.text() + ": " + finding);
   }
 
-  private LedgerSet storeLedgers(Integer... incompleteVenues) {
+  LedgerSet storeLedgers(Integer... incompleteVenues) {
     List<Path> directories = new ArrayList<>();
     try {
       for (int venue = 0; venue < VENUE_COUNT; venue++) {
@@ -340,11 +341,13 @@ final class RecoveryFixture {
         MemoryLog ledgerLog = ledgerLogs.get(venue);
         getLedger(venue).flush();
         ledgerLog.completeSync();
-        SegmentRewriter file =
-            new SegmentRewriter(
-                directory, new StoredLedger(directory, CLUSTER_ID, venue).getLabel(), 0);
-        ledgerLog.copy().readSegment(0, entry -> file.addRecord(entry.readRemainingBytes()));
-        file.replaceSegment();
+        MemoryLog storedLog = ledgerLog.copy();
+        FileLabel label = new StoredLedger(directory, CLUSTER_ID, venue).getLabel();
+        for (long segment : storedLog.listSegments()) {
+          SegmentRewriter file = new SegmentRewriter(directory, label, segment);
+          storedLog.readSegment(segment, entry -> file.addRecord(entry.readRemainingBytes()));
+          file.replaceSegment();
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

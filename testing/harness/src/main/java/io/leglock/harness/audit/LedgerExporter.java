@@ -1,46 +1,61 @@
 package io.leglock.harness.audit;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import io.leglock.gateway.json.GroupJson;
+import io.leglock.operations.ParallelTasks;
 import io.leglock.participant.ledger.LedgerEvent;
 import io.leglock.participant.ledger.StoredLedger;
-import io.leglock.protocol.group.Catalog;
-import io.leglock.protocol.group.Fill;
-import io.leglock.protocol.group.IndexedLeg;
-import io.leglock.protocol.group.TradeDates;
-import io.leglock.protocol.market.Contract;
 import io.leglock.protocol.market.Markets;
-import io.leglock.protocol.message.commit.LeaseTerms;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.io.Writer;
 import java.time.LocalDate;
-import java.util.HashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes ledgers as JSON Lines, with one line for each leg and event. The first line of each venue
  * declares the size of every ledger, so that the checker detects a truncated copy.
+ *
+ * <p>The caller's thread decodes the events. Others format them in batches, and write those in
+ * order.
  */
 public final class LedgerExporter {
-  private final JsonGenerator json;
+  /** Counts events and fills. The lines of such a batch fit a core's cache. */
+  private static final int BATCH_SIZE = 4_096;
+
+  private static final int THREAD_COUNT = Math.min(8, ParallelTasks.CORE_COUNT);
+  private static final int MAX_PENDING_BATCHES = 2 * THREAD_COUNT;
+  private static final byte[] NO_FIELDS = new byte[0];
+
   private final Markets markets;
-  private final Map<Integer, Long> lineCountsByVenue = new TreeMap<>();
-  private final Set<Integer> startedVenues = new HashSet<>();
+  private final OutputStream out;
+  private final ExecutorService threads;
+  private final byte[] ledgerSizes;
+  private final BitSet startedVenues = new BitSet();
 
-  private LedgerExporter(JsonGenerator json, Markets markets) {
+  /** Each yields its buffer for reuse once it is written. */
+  private final Queue<CompletableFuture<LedgerLines>> pendingBatches = new ArrayDeque<>();
+
+  private CompletableFuture<?> lastBatch = CompletableFuture.completedFuture(null);
+  private List<LedgerEvent> events = new ArrayList<>();
+  private int batchSize;
+  private boolean startsVenue;
+
+  private LedgerExporter(
+      Markets markets, OutputStream out, ExecutorService threads, byte[] ledgerSizes) {
     this.markets = markets;
-    this.json = json;
-  }
-
-  public static void exportLedgers(
-      List<StoredLedger> ledgers, @Nullable LocalDate tradeDate, Markets markets, Writer out)
-      throws IOException {
-    exportLedgers(ledgers, tradeDate, /* skipsDamage= */ false, markets, out);
+    this.out = out;
+    this.threads = threads;
+    this.ledgerSizes = ledgerSizes;
   }
 
   /** A running venue can append between the two passes, so a declared size is a lower bound. */
@@ -49,102 +64,95 @@ public final class LedgerExporter {
       @Nullable LocalDate tradeDate,
       boolean skipsDamage,
       Markets markets,
-      Writer out)
+      OutputStream out)
       throws IOException {
     if (!skipsDamage) {
-      for (StoredLedger ledger : ledgers) {
-        ledger.requireNoGap();
-      }
+      ParallelTasks.forEachInput(ledgers, ParallelTasks.CORE_COUNT, LedgerExporter::requireNoGap);
     }
-    LedgerExporter exporter =
-        new LedgerExporter(
-            GroupJson.FACTORY.copy().setRootValueSeparator(null).createGenerator(out), markets);
     List<LedgerSegment> segments = LedgerSegment.listSegments(ledgers);
-    for (LedgerSegment segment : segments) {
-      segment.readEvents(
-          tradeDate,
-          skipsDamage,
-          event ->
-              exporter.lineCountsByVenue.merge(
-                  event.venue(), (long) event.order().legs().size(), Long::sum));
+    Map<Integer, Long> lineCountsByVenue = new ConcurrentSkipListMap<>();
+    ParallelTasks.forEachInput(
+        segments,
+        ParallelTasks.CORE_COUNT,
+        segment -> {
+          long lineCount = countLines(segment, tradeDate, skipsDamage);
+          if (lineCount > 0) {
+            lineCountsByVenue.merge(segment.ledger().venue(), lineCount, Long::sum);
+          }
+        });
+
+    ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT);
+    try {
+      LedgerExporter exporter =
+          new LedgerExporter(
+              markets, out, threads, LedgerLines.formatLedgerSizes(markets, lineCountsByVenue));
+      for (LedgerSegment segment : segments) {
+        segment.readEvents(tradeDate, skipsDamage, exporter::addEvent);
+      }
+      exporter.submitBatch();
+      ParallelTasks.awaitResult(exporter.lastBatch);
+    } finally {
+      ParallelTasks.stopThreads(threads);
     }
-    for (LedgerSegment segment : segments) {
-      segment.readEvents(tradeDate, skipsDamage, exporter::writeEvent);
-    }
-    exporter.json.flush();
+    out.flush();
   }
 
-  private void writeEvent(LedgerEvent event) {
+  private static void requireNoGap(StoredLedger ledger) {
     try {
-      for (IndexedLeg leg : event.order().legs()) {
-        writeLine(event, leg);
-      }
+      ledger.requireNoGap();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private void writeLedgerSizes() throws IOException {
-    List<String> venueNames = markets.getCatalog().manifest().listVenueNames();
-    if (!venueNames.isEmpty()) {
-      json.writeFieldName("venueNames");
-      json.writeArray(venueNames.toArray(String[]::new), 0, venueNames.size());
+  private static long countLines(
+      LedgerSegment segment, @Nullable LocalDate tradeDate, boolean skipsDamage) {
+    MutableLong lineCount = new MutableLong();
+    try {
+      segment.readEvents(
+          tradeDate, skipsDamage, event -> lineCount.addAndGet(event.order().legs().size()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    json.writeArrayFieldStart("ledgerSizes");
-    for (Map.Entry<Integer, Long> size : lineCountsByVenue.entrySet()) {
-      json.writeStartObject();
-      json.writeStringField("venue", markets.formatVenue(size.getKey()));
-      json.writeNumberField("lineCount", size.getValue());
-      json.writeEndObject();
-    }
-    json.writeEndArray();
+    return lineCount.get();
   }
 
-  private void writeLine(LedgerEvent event, IndexedLeg leg) throws IOException {
-    int account = event.order().id().account();
-    if (account - Catalog.FIRST_NAMED_INDEX >= markets.getAccounts().listEntries().size()) {
-      throw new IOException(
-          "account index %d has no name in this host's config: start the venue, which fetches it"
-              .formatted(account));
+  private void addEvent(LedgerEvent event) {
+    boolean isFirstOfVenue = !startedVenues.get(event.venue());
+    if (isFirstOfVenue || batchSize >= BATCH_SIZE) {
+      submitBatch();
+      startedVenues.set(event.venue());
+      startsVenue = isFirstOfVenue;
     }
-    json.writeStartObject();
-    json.writeStringField("venue", markets.formatVenue(event.venue()));
-    json.writeStringField("account", markets.formatAccount(account));
-    json.writeStringField("groupId", event.order().id().text());
-    if (event.order().id().epochDay() != TradeDates.NONE) {
-      json.writeStringField("tradeDate", TradeDates.formatEpochDay(event.order().id().epochDay()));
+    events.add(event);
+    batchSize += 1 + event.fills().size();
+  }
+
+  private void submitBatch() {
+    LedgerLines lines =
+        pendingBatches.size() < MAX_PENDING_BATCHES
+            ? new LedgerLines(markets)
+            : ParallelTasks.awaitResult(pendingBatches.remove());
+    List<LedgerEvent> batch = events;
+    byte[] firstFields = startsVenue ? ledgerSizes : NO_FIELDS;
+    CompletableFuture<LedgerLines> writtenBatch =
+        CompletableFuture.runAsync(() -> formatBatch(batch, firstFields, lines), threads)
+            .thenCombineAsync(
+                lastBatch,
+                (unusedResult, unusedLines) -> {
+                  lines.writeLines(out);
+                  return lines;
+                },
+                threads);
+    pendingBatches.add(writtenBatch);
+    lastBatch = writtenBatch;
+    events = new ArrayList<>(batch.size());
+    batchSize = 0;
+  }
+
+  private static void formatBatch(List<LedgerEvent> batch, byte[] firstFields, LedgerLines lines) {
+    for (int index = 0; index < batch.size(); index++) {
+      lines.addEvent(batch.get(index), index == 0 ? firstFields : NO_FIELDS);
     }
-    json.writeNumberField("legIndex", leg.index());
-    json.writeStringField("event", event.event().name());
-    json.writeStringField("symbol", markets.formatSymbol(leg.leg()));
-    json.writeStringField("side", leg.leg().side().name());
-    json.writeNumberField("quantity", markets.getQuantity(leg.leg()));
-    Contract contract = markets.getInstrument(leg.leg()).contract();
-    if (Catalog.isNamed(leg.leg().symbol())) {
-      json.writeStringField("multiplier", contract.units().multiplier().toPlainString());
-      json.writeStringField("currency", contract.currency());
-    }
-    json.writeArrayFieldStart("fills");
-    for (Fill fill : event.fills()) {
-      if (fill.legIndex() == leg.index()) {
-        json.writeStartObject();
-        json.writeNumberField("quantity", contract.units().toQuantity(fill.quantity()));
-        json.writeStringField("price", contract.units().toPrice(fill.priceTicks()).toPlainString());
-        json.writeEndObject();
-      }
-    }
-    json.writeEndArray();
-    json.writeNumberField("venueMicros", event.venueMicros());
-    json.writeNumberField("hostMicros", event.hostMicros());
-    if (event.grantedTtlMs() != LeaseTerms.CLUSTER_TTL) {
-      json.writeNumberField("ttlMs", event.grantedTtlMs());
-    }
-    json.writeNumberField("shard", event.shard());
-    json.writeNumberField("sequence", event.sequence());
-    if (startedVenues.add(event.venue())) {
-      writeLedgerSizes();
-    }
-    json.writeEndObject();
-    json.writeRaw('\n');
   }
 }

@@ -18,9 +18,6 @@ import io.leglock.runtime.ServerRunner;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import java.io.IOException;
-import java.io.OutputStreamWriter;
-import java.io.Writer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
@@ -47,10 +44,12 @@ public final class LedgerCommand {
   void exportLedgers(@Mixin ClusterOption cluster, @Mixin TradeDateOption tradeDate)
       throws IOException {
     List<StoredLedger> ledgers = listLocalLedgers(cluster.getDirectory());
-    try (Writer out = CheckedOutput.open(Objects.requireNonNull(spec))) {
-      LedgerExporter.exportLedgers(
-          ledgers, tradeDate.parseDate(), cluster.getDirectory().readMarkets(), out);
-    }
+    LedgerExporter.exportLedgers(
+        ledgers,
+        tradeDate.parseDate(),
+        /* skipsDamage= */ false,
+        cluster.getDirectory().readMarkets(),
+        CheckedOutput.openBytes());
   }
 
   @Command(
@@ -98,11 +97,7 @@ public final class LedgerCommand {
                   .writeFiles(
                       out ->
                           LedgerExporter.exportLedgers(
-                              List.of(ledger),
-                              date,
-                              isIncomplete,
-                              markets,
-                              new OutputStreamWriter(out, StandardCharsets.UTF_8)));
+                              List.of(ledger), date, isIncomplete, markets, out));
       if (isIncomplete) {
         LedgerRetention.hideTradeDate(ledger, date, exporter);
         Objects.requireNonNull(spec)
