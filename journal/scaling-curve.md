@@ -2,3 +2,67 @@
 
 **The question for separate machines.** With no hot venue, how does the rate grow from 3 coordinator machines to 6 and 12, and is the limit
 the leaders, the gateways or the fan-in at the venues? One machine cannot answer it: 150,000 groups/s already fill its 32 cores.
+
+## eede9e56
+
+`experiments/scaling/run-size`, for 12 s after 30 s of warm-up, with TLS and no faults. Coordinators have 8 cores, the 40 venues share ten hosts of 8 cores, and
+6, 10 or 16 gateways and 8 load hosts have 4 each. The load has 8 or 16 batching clients. The idle round trip is 2 ms, through tunnels that use the hosts' own cores.
+These are all the runs, once each, and **every audit passed.** The skeleton has one shard for each node, and no TLS or audit.
+
+| Nodes, shards | Offered | Committed; p50 / p99 in ms | Commits a second | Skeleton |
+|---|---|---|---|---|
+| 3, 6 | 150,000 | 89.7%; 131 / 206 | 135,000 | 99.6%; 81 / 120 |
+| 6, 12 | 300,000 | 76.8%; 158 / 667 | 230,000 | 96.9%; 88 / 222 |
+| 12, 24 | 600,000 | 58.6%; 127 / 525 | 352,000 | 43%; 91 / 250 |
+| 12, 24 | 1,000,000 | 26.3%; 181 / 980 | 263,000 | Not run |
+
+| Mean, ms | Limit | 3 nodes | 6 | 12 | 12, at 1,000,000 |
+|---|---|---|---|---|---|
+| Client to gateway to leader, and back | 4.4 | 19.9 | 21.2 | 44.7 | 33.6 |
+| Admission queue | 0 | 0.6 | 15.0 | 1.8 | 49.5 |
+| Three log entries | 8.1 | 45.6 | 61.3 | 31.8 | 56.5 |
+| Venues: network and batching | 4.4 | 30.6 | 40.5 | 28.1 | 41.3 |
+| Venues: injected delay | 24 | 24.7 | 24.1 | 23.9 | 22.8 |
+| Venues: engines and syncs | 1 | 4.1 | 6.0 | 10.3 | 14.1 |
+| The archive's sync | 0 | 8.3 | 10.9 | 8.9 | 11.0 |
+| **Sum** | **42** | **134** | **179** | **150** | **229** |
+
+| Cores of 8 | 3 nodes | 6 | 12 | 12, at 1,000,000 |
+|---|---|---|---|---|
+| A coordinator host: computing; kernel and interrupts | 2.0; 2.3 | 2.2; 2.3 | 1.7; 2.4 | 2.4; 2.2 |
+| A venue host: computing; kernel and interrupts | 0.9; 1.1 | 1.3; 1.6 | 2.2; 2.5 | 2.5; 2.3 |
+| The busiest lane: running; waiting for a core | 0.61; 0.21 | 0.62; 0.23 | 0.61; 0.23 | 0.79; 0.10 |
+| The most steal on a venue host | 2.0 | 1.0 | 4.2 | 1.9 |
+
+**No point reaches 99%, and 1,000,000 groups/s is far off.** Four times the machines commit 2.6 times as many groups, which is 65% of linear.
+
+- **The limit is the packets of a host.** A coordinator host spends 2.2 to 2.4 cores in the kernel at every rate, of which the node's own system calls are 0.7. The rest is the tunnel.
+  A round trip under load takes 10 to 20 ms, not 2, so the leases expire. No lane is full.
+- **With 12 nodes the venue hosts reach the same ceiling,** and the skeleton falls to 43%. Each venue exchanges packets with every node, so this is the fan-in.
+  It is a packet rate and not a venue's thread: no venue's thread ran for over 0.5 of a core. Four venues shared each tunnel, where a real venue has its own host.
+- **The aborts met the hosts with steal.** At 600,000, 43% of the groups that used the host with 4.2 stolen cores aborted.
+
+## Spacing writes further
+
+The guess was that fewer packets would shorten the tunnel's queue. `full-size` ran without faults on three nodes, with six gateways and the hot venue alone on its host, at d8fbaa36.
+The rule changed every 4 s within a run, and both audits passed. A cell is percent committed; the medians of each 100 ms step's p50 and p99 in ms.
+
+| Spacing of small writes | First run, 60 s | Second run, 80 s |
+|---|---|---|
+| Half a round trip, the rule then | 88.5; 133 / 187 | 85.7; 138 / 273 |
+| **A whole round trip** | **95.5; 123 / 174** | **87.9; 123 / 203** |
+| 3 ms | 90.6; 141 / 230 | |
+| Half, and only writes of 59 KB leave at once | 90.3; 135 / 185 | |
+| A whole one, and 59 KB | 89.9; 130 / 185 | |
+| 6 ms between gateways and lanes; otherwise half | | 79.4; 136 / 207 |
+| The same; otherwise a whole one | | 73.2; 130 / 343 |
+| The same; otherwise a quarter | | 77.8; 152 / 409 |
+
+The skeleton with 3,000 clients then committed 86.5%, at 105 / 183 ms. A whole round trip was best in both runs, by 10 to 15 ms at p50. The ratios move by more than that with the hosts' steal.
+
+| TCP segments a second at one node: out; in | Nodes | Gateways | Venues |
+|---|---|---|---|
+| Leglock | 2,700; 2,600 | 10,600; 12,400 | 12,500; 12,300 |
+| Skeleton | 2,600; 2,600 | 2,400; 4,800 | 13,200; 20,600 |
+
+Both reach 46,000 to 53,000. Leglock spends three times as many on its gateways: two threads of each talk to two leaders, and each gateway reads every outcome for its streams, 31 MB/s from one node.
