@@ -31,7 +31,8 @@ class UnattendedEndToEndTest {
                 Path.of("../../scenarios/unattended-small.yaml").toAbsolutePath().toString(),
                 "--output=" + outputDirectory,
                 "--upgrade-to=" + root.resolve("next"),
-                "--set=cluster.lockTtlMs=10000",
+                // The dead venue's locks then stay within P3 even if it restarts slowly.
+                "--set=cluster.lockTtlMs=60000",
                 "--set=workload.timeoutMs=10000"));
 
     String output = result.stderr() + "\n" + result.stdout();
