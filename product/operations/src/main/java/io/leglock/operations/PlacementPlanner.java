@@ -93,8 +93,7 @@ final class PlacementPlanner {
       moveReplicas(load);
     }
     moveReplicas(0);
-    chooseLeaders();
-    chooseSuccessors();
+    chooseSuccessors(chooseLeaders());
     return memberships.stream()
         .map(members -> members.stream().map(node -> nodes.get(node).name()).toList())
         .toList();
@@ -174,7 +173,7 @@ final class PlacementPlanner {
     return conflict;
   }
 
-  private void chooseLeaders() {
+  private Load chooseLeaders() {
     Load leaders = new Load();
     for (int shard = 0; shard < memberships.size(); shard++) {
       Map<Integer, Integer> shardsToLead = findLeaderCandidates(shard);
@@ -195,16 +194,24 @@ final class PlacementPlanner {
         node = previousLeader;
       }
     }
+    return leaders;
   }
 
-  /** Followers campaign in their order, so this spreads a failed node's shards over the others. */
-  private void chooseSuccessors() {
+  /**
+   * Followers campaign in their order, so this spreads a failed node's shards over the other nodes,
+   * and there over the lanes with the fewest {@code leaders}.
+   */
+  private void chooseSuccessors(Load leaders) {
     Map<Integer, Load> successorsByLeader = new HashMap<>();
     for (int shard = 0; shard < memberships.size(); shard++) {
       List<Integer> members = memberships.get(shard);
       List<Integer> followers = members.subList(1, members.size());
       Load successors = successorsByLeader.computeIfAbsent(members.get(0), unused -> new Load());
-      followers.sort(successors.compareByNode().thenComparing(successors.compareByLane(shard)));
+      followers.sort(
+          successors
+              .compareByNode()
+              .thenComparing(successors.compareByLane(shard))
+              .thenComparing(leaders.compareByLane(shard)));
       if (!followers.isEmpty()) {
         successors.addCount(followers.get(0), shard, 1);
       }

@@ -66,6 +66,20 @@ class PlacementPlannerTest {
   }
 
   @Test
+  void sixShardsOnThreeLanesHaveALaneForEachLeaderAfterANodeFails() {
+    List<ShardConfig> shards = PlacementPlanner.planNewCluster(createNodes(3, 3, 1), 3, 6, 3);
+
+    for (String failedNode : shards.get(0).nodes()) {
+      List<String> leaderLanes = new ArrayList<>();
+      for (int shard = 0; shard < shards.size(); shard++) {
+        List<String> nodes = shards.get(shard).nodes();
+        leaderLanes.add(nodes.get(nodes.get(0).equals(failedNode) ? 1 : 0) + "/" + shard % 3);
+      }
+      assertThat(leaderLanes).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
   void movesReplicasOnlyToAddedNode() {
     ClusterConfig config =
         PlacementPlanner.planRebalance(createConfig(4, 15), createNodes(5, 5, 1), name -> false);

@@ -103,11 +103,11 @@ final class LeadershipHandover {
       startHandover(findSuccessor(nodes));
       return;
     }
-    if (admission.hasOverloadAfter(lane.getNowNs() - OVERLOAD_SETTLING_NS)) {
-      // The load causes the thread's delay, and would follow the leadership.
+    // The load causes the thread's delay and its slow paths, and would follow the leadership. A
+    // return to the preferred node still helps, since it can end the sharing of a lane.
+    boolean isOverloaded = admission.hasOverloadAfter(lane.getNowNs() - OVERLOAD_SETTLING_NS);
+    if (isOverloaded) {
       lastHealthyNs = lane.getNowNs();
-      survey.poll(/* isRequested= */ false, log.getDelayNs());
-      return;
     }
     List<Integer> candidates =
         lane.getNowNs() - lastHealthyNs >= MIN_SLOW_NS
@@ -115,7 +115,7 @@ final class LeadershipHandover {
             : listStablePreferredNodes(nodes, ownHealth);
     SurveyResult result = survey.poll(!candidates.isEmpty(), log.getDelayNs());
     if (result != null) {
-      applySurvey(result, eligibleNodes, candidates);
+      applySurvey(result, isOverloaded ? List.of() : eligibleNodes, candidates);
     }
   }
 
