@@ -101,6 +101,20 @@ class HandoverTest {
   }
 
   @Test
+  void overloadedLeaderReturnsToThePreferredNode() {
+    runFor(2_000);
+    script.lane.standingDelayNs = 20_000_000;
+    for (int step = 0; step < 150 && script.transferTargets.isEmpty(); step++) {
+      for (int account = 0; account < 200; account++) {
+        script.submitGroup(createGroup(account % 10, step + "-" + account));
+      }
+      runFor(10);
+    }
+
+    assertThat(script.transferTargets).containsExactly(1);
+  }
+
+  @Test
   void doesNotReturnToASlowPreferredNode() {
     script.healthByNode[1] = SLOW;
     runFor(10_000);

@@ -12,13 +12,21 @@ import java.util.concurrent.TimeUnit;
  * still be on time.
  *
  * <p>A queue that has not been empty for {@link #MAX_BACKLOG_NS} shows a lasting overload, in which
- * most groups would only wait for their timeout. Until it is empty again, it is therefore short.
+ * a group that waits only takes the capacity of a newer one. The queue then limits its length and
+ * its wait, until it has refused nothing for a while. See journal/bounded-wait.md.
  */
 final class StartQueue {
   private static final int CAPACITY = 32_768;
   private static final int FLOOD_CAPACITY = 2_048;
   private static final int OVERLOAD_CAPACITY = 256;
   private static final long MAX_BACKLOG_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_OVERLOAD_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Outlasts a peak of the rate limit, in which even an overloaded queue drains. */
+  private static final long OVERLOAD_MEMORY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Spreads the refusal of a long backlog over many polls. */
+  private static final int MAX_STALE_GROUPS_PER_POLL = 256;
 
   /** Bounds the time that searches for expired groups take, to 1% at about 10 ns a group. */
   private static final long SEARCH_INTERVAL_NS_PER_GROUP = 1_000;
@@ -35,6 +43,7 @@ final class StartQueue {
   private Refusal lastShortage = ShardResource.SHARD_CONGESTED;
   private long lastEmptyNs;
   private long lastSearchNs;
+  private long overloadEndNs = Long.MIN_VALUE;
 
   /** No group's start deadline is earlier. */
   private long minDeadlineNs = Long.MAX_VALUE;
@@ -44,11 +53,25 @@ final class StartQueue {
     this.priority = priority;
   }
 
-  /** Returns whether a new group may wait here. */
-  boolean hasRoom(long nowNs) {
-    int capacity = priority == Priority.FLOODING_ACCOUNT ? FLOOD_CAPACITY : CAPACITY;
-    return submissions.size()
-        < (nowNs - lastEmptyNs > MAX_BACKLOG_NS ? OVERLOAD_CAPACITY : capacity);
+  /** Returns whether a new group may wait here. If not, the caller must refuse it. */
+  boolean requestEntry(long nowNs) {
+    if (nowNs >= overloadEndNs && nowNs - lastEmptyNs <= MAX_BACKLOG_NS) {
+      return submissions.size()
+          < (priority == Priority.FLOODING_ACCOUNT ? FLOOD_CAPACITY : CAPACITY);
+    }
+    boolean hasRoom = submissions.size() < OVERLOAD_CAPACITY;
+    if (!hasRoom) {
+      extendOverload(nowNs);
+    }
+    return hasRoom;
+  }
+
+  /** A late or unreachable venue is no overload: its whole backlog may start once it answers. */
+  private void extendOverload(long nowNs) {
+    updateShortage();
+    if (lastShortage.code() == ErrorCode.OVERLOADED) {
+      overloadEndNs = nowNs + OVERLOAD_MEMORY_NS;
+    }
   }
 
   void addSubmission(Submission submission, long nowNs) {
@@ -84,6 +107,21 @@ final class StartQueue {
     List<Submission> taken = List.copyOf(submissions);
     submissions.clear();
     return taken;
+  }
+
+  /** Removes the groups that have waited too long for a lasting overload. */
+  List<Submission> takeStaleSubmissions(long nowNs) {
+    List<Submission> stale = new ArrayList<>();
+    while (nowNs < overloadEndNs
+        && stale.size() < MAX_STALE_GROUPS_PER_POLL
+        && !submissions.isEmpty()
+        && nowNs - submissions.element().receivedNs > MAX_OVERLOAD_WAIT_NS) {
+      stale.add(submissions.remove());
+    }
+    if (!stale.isEmpty()) {
+      extendOverload(nowNs);
+    }
+    return stale;
   }
 
   /** A long queue returns a group up to 33 ms after its start deadline. */

@@ -71,7 +71,7 @@ final class StartScheduler {
 
   /** Returns null if a new group may wait in {@code queue}. */
   @Nullable Refusal requestEntry(StartQueue queue) {
-    return queue.hasRoom(lane.getNowNs()) && queuedCount < MAX_QUEUED_GROUPS
+    return queue.requestEntry(lane.getNowNs()) && queuedCount < MAX_QUEUED_GROUPS
         ? null
         : queue.getRefusal();
   }
@@ -100,6 +100,7 @@ final class StartScheduler {
           queue.hasOutage()
               ? queue.takeAllSubmissions()
               : queue.takeExpiredSubmissions(lane.getNowNs()));
+      endWaits(queue, queue.takeStaleSubmissions(lane.getNowNs()));
       drainQueue(queue);
     }
   }

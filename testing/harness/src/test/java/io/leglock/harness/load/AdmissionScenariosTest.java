@@ -66,6 +66,15 @@ class AdmissionScenariosTest {
   }
 
   @Test
+  void lastingOverloadOfAVenueDelaysFewCommits() {
+    TimedRun run = createRun("small", 5, new CpuCosts(1_000, 20_000), "warmUpSeconds=4").runLoad();
+    assertThat(run.getRefusalRatio()).as(run.toString()).isGreaterThan(0.3);
+    assertThat(run.commitLatenciesNs.getValueAtPercentile(99))
+        .as(run.toString())
+        .isLessThan(150_000_000);
+  }
+
+  @Test
   void leaderKeepsItsGoodputAtFourTimesItsCapacity() {
     TimedRun run =
         createRun(
