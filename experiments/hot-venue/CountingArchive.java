@@ -1,6 +1,7 @@
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupKey;
+import io.leglock.storage.archive.ArchiveLookup;
 import io.leglock.storage.archive.ArchivePrefix;
 import io.leglock.storage.archive.ArchivedGroup;
 import io.leglock.storage.archive.GroupPage;
@@ -22,6 +23,16 @@ final class CountingArchive implements OutcomeArchive {
   @Override
   public FinalGroup find(GroupKey id) {
     return null;
+  }
+
+  @Override
+  public boolean mayContain(GroupKey id) {
+    return false;
+  }
+
+  @Override
+  public ArchiveLookup createLookup(GroupKey id) {
+    throw new UnsupportedOperationException("this archive stores no record");
   }
 
   @Override

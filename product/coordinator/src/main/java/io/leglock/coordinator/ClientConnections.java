@@ -10,6 +10,7 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.Catalog;
+import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Submitter;
@@ -36,11 +37,11 @@ import io.leglock.protocol.message.client.Welcome;
 import io.leglock.protocol.message.path.PathEcho;
 import io.leglock.protocol.message.path.TunnelReply;
 import io.leglock.protocol.message.path.TunnelRequest;
-import io.leglock.storage.log.CorruptLogException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -131,25 +132,7 @@ final class ClientConnections {
       routeRequest(requester, grant, callers, request);
     } catch (InvalidGroupException e) {
       requester.sendError(ErrorCode.INVALID, Objects.requireNonNull(e.getMessage()));
-    } catch (CorruptLogException e) {
-      // The archive has recorded the damage. Another replica answers while it is repaired.
-      boolean hasOutcome =
-          request instanceof SubmitView submit && hasOutcome(submit.getGroup().id());
-      requester.sendReply(
-          new Redirect(requester.requestId(), getReadShard(request), -1, hasOutcome));
     }
-  }
-
-  /** Returns the shard whose archive {@code request} reads. */
-  private int getReadShard(ClientRequest request) {
-    if (request instanceof FeedQuery query) {
-      return query.shard();
-    }
-    GroupKey id =
-        request instanceof SubmitView submit
-            ? submit.getGroup().id()
-            : ((StatusQuery) request).id();
-    return computeShard(id);
   }
 
   void removeClient(Address client) {
@@ -307,13 +290,21 @@ final class ClientConnections {
   /** An expired policy may list a revoked token, so the reply holds no outcome. */
   private void redirectSubmission(Requester requester, Grant grant, GroupKey id) {
     LeaderMetrics.countNoQuorum(lane.getMetrics());
-    boolean hasOutcome = grant.mayRead(id.account()) && hasOutcome(id);
-    requester.sendReply(new Redirect(requester.requestId(), computeShard(id), -1, hasOutcome));
+    int shard = computeShard(id);
+    CompletableFuture<Boolean> lookup =
+        grant.mayRead(id.account())
+            ? checkForOutcome(id.toId())
+            : CompletableFuture.completedFuture(false);
+    var unused =
+        lookup.thenAccept(
+            hasOutcome ->
+                requester.sendReply(new Redirect(requester.requestId(), shard, -1, hasOutcome)));
   }
 
-  boolean hasOutcome(GroupKey id) {
+  /** The result completes on the lane's thread. */
+  CompletableFuture<Boolean> checkForOutcome(GroupId id) {
     ShardReplica shard = shards.get(computeShard(id));
-    return shard != null && shard.hasOutcome(id);
+    return shard == null ? CompletableFuture.completedFuture(false) : shard.checkForOutcome(id);
   }
 
   private int computeShard(GroupKey id) {

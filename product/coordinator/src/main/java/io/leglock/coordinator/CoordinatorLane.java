@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -141,9 +142,9 @@ public final class CoordinatorLane implements Actor {
     this.isWarmingUp = isWarmingUp;
   }
 
-  /** Returns whether a replica on this lane stores an outcome of {@code id}. */
-  public boolean hasOutcome(GroupId id) {
-    return clients.hasOutcome(id);
+  /** Finds out whether a replica on this lane stores an outcome of {@code id}. */
+  public CompletableFuture<Boolean> checkForOutcome(GroupId id) {
+    return clients.checkForOutcome(id);
   }
 
   /** Returns a recent count of the hosted replicas' outcomes. Any thread may call this. */

@@ -9,7 +9,6 @@ import io.leglock.protocol.message.client.IdLookup;
 import io.leglock.protocol.message.client.IdLookupReply;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.storage.archive.ShardArchive;
-import io.leglock.storage.log.CorruptLogException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -79,12 +78,8 @@ final class IdLookupResponder {
     }
   }
 
+  /** A false positive of the archive's filters only sends the ID on to the leader. */
   private boolean mayHaveBegun(GroupId id) {
-    try {
-      return begunIds.contains(id) || archive.isDropped(id.epochDay()) || archive.find(id) != null;
-    } catch (CorruptLogException e) {
-      // The archive has recorded the damage, and the leader answers for this ID.
-      return true;
-    }
+    return begunIds.contains(id) || archive.isDropped(id.epochDay()) || archive.mayContain(id);
   }
 }

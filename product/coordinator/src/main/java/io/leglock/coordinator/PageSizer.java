@@ -13,7 +13,7 @@ final class PageSizer {
   /** The small first pages measure the round's time without queueing. */
   private static final int FIRST_BYTES = 512;
 
-  private static final int MIN_BYTES = 64 << 10;
+  private static final int MIN_BYTES = 256 << 10;
   private static final long MAX_ADDED_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(15);
 
   private int targetBytes = FIRST_BYTES;

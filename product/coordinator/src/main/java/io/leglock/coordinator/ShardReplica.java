@@ -33,7 +33,7 @@ import io.leglock.protocol.message.replica.RatePermitReply;
 import io.leglock.protocol.message.replica.RatePermitRequest;
 import io.leglock.protocol.message.replica.Relay;
 import io.leglock.storage.archive.ShardArchive;
-import io.leglock.storage.log.CorruptLogException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +51,7 @@ final class ShardReplica {
   private final ShardState state;
   private final OutcomeOutbox outcomeOutbox;
   private final ShardFeed feed;
+  private final ArchiveLookups lookups;
 
   ShardReplica(
       int index,
@@ -63,6 +64,7 @@ final class ShardReplica {
     this.archive = archive;
     this.lifecycle = new ReplicaLifecycle(index, lane, host, archive, noticeBroadcaster);
     this.idLookups = new IdLookupResponder(lifecycle, archive);
+    this.lookups = new ArchiveLookups(archive);
     this.state = lifecycle.state;
     this.outcomeOutbox = lifecycle.outcomeOutbox;
     this.feed =
@@ -71,12 +73,22 @@ final class ShardReplica {
 
   void submitGroup(Requester requester, SubmitView submit) {
     GroupKey id = submit.getGroup().id();
-    FinalGroup archived = findArchived(id);
+    if (lifecycle.getReplica() == null || !archive.mayContain(id)) {
+      routeSubmission(requester, submit, null);
+      return;
+    }
+    SubmitView copy = SubmitView.of(submit.toRecord());
+    findStored(requester, id.toId(), stored -> routeSubmission(requester, copy, stored));
+  }
+
+  private void routeSubmission(
+      Requester requester, SubmitView submit, @Nullable FinalGroup stored) {
+    FinalGroup archived = resolveIfServing(stored);
     ShardLeader localLeader = lifecycle.getServingLeader();
     if (archived == null && localLeader != null) {
       localLeader.submitGroup(requester, submit);
     } else if (archived == null) {
-      boolean hasOutcome = !lifecycle.isCaughtUp() && hasOutcome(id);
+      boolean hasOutcome = stored != null;
       requester.sendReply(
           new Redirect(requester.requestId(), index, lifecycle.getRemoteLeaderNode(), hasOutcome));
       if (lifecycle.getRemoteLeaderNode() < 0) {
@@ -98,7 +110,14 @@ final class ShardReplica {
   }
 
   void readStatus(Requester requester, GroupId id) {
-    FinalGroup archived = findArchived(id);
+    if (canServeArchive()) {
+      findStored(requester, id, stored -> routeRead(requester, id, resolveIfServing(stored)));
+    } else {
+      routeRead(requester, id, null);
+    }
+  }
+
+  private void routeRead(Requester requester, GroupId id, @Nullable FinalGroup archived) {
     if (archived != null) {
       outcomeOutbox.wrapRequester(requester).sendStatus(archived.group(), archived.outcome());
       return;
@@ -179,18 +198,34 @@ final class ShardReplica {
   }
 
   /** Searches the archive even before this replica has caught up. A damaged record counts. */
-  boolean hasOutcome(GroupKey id) {
-    try {
-      return lifecycle.getReplica() != null && archive.find(id) != null;
-    } catch (CorruptLogException e) {
-      return true;
+  CompletableFuture<Boolean> checkForOutcome(GroupId id) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    if (lifecycle.getReplica() == null) {
+      result.complete(false);
+    } else {
+      lookups.findGroup(
+          id, stored -> result.complete(stored != null), failure -> result.complete(true));
     }
+    return result;
   }
 
-  private @Nullable FinalGroup findArchived(GroupKey id) {
-    FinalGroup archived =
-        lifecycle.getLeader() != null || lifecycle.isCaughtUp() ? archive.find(id) : null;
-    return archived == null ? null : state.getCompletedGroups().resolveGroup(archived);
+  private void findStored(
+      Requester requester, GroupId id, Consumer<@Nullable FinalGroup> listener) {
+    lookups.findGroup(
+        id,
+        listener,
+        failure -> failure.sendReply(requester, index, lifecycle.getRemoteLeaderNode()));
+  }
+
+  /** The shard may have stopped during a lookup. */
+  private boolean canServeArchive() {
+    return lifecycle.getLeader() != null || (lifecycle.isCaughtUp() && lifecycle.getStop() == null);
+  }
+
+  private @Nullable FinalGroup resolveIfServing(@Nullable FinalGroup stored) {
+    return stored == null || !canServeArchive()
+        ? null
+        : state.getCompletedGroups().resolveGroup(stored);
   }
 
   private @Nullable ShardLeader getLeaderOrRedirect(Requester requester) {
@@ -275,6 +310,7 @@ final class ShardReplica {
 
   long poll() {
     lifecycle.pollTransfers();
+    lookups.poll();
     if (lifecycle.getReplica() == null) {
       return lifecycle.pollOpening();
     }

@@ -66,7 +66,7 @@ class ShardStopTest {
     byte[] bytes = Files.readAllBytes(root.resolve("shard-0.groups"));
     bytes[bytes.length - 10] ^= 1;
     Files.write(root.resolve("shard-0.groups"), bytes, StandardOpenOption.WRITE);
-    assertThat(damaged.shard.hasOutcome(new GroupId(0, "damaged"))).isTrue();
+    assertThat(damaged.shard.checkForOutcome(new GroupId(0, "damaged"))).isCompletedWithValue(true);
     damaged.shard.lifecycle.runMaintenance(false);
     assertThat(damaged.shard.lifecycle.canLead()).isFalse();
 

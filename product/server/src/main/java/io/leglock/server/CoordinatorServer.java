@@ -306,7 +306,12 @@ final class CoordinatorServer implements Server, NodeShards {
   private CompletableFuture<Boolean> mayHaveOutcome(GroupId id) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     int lane = initialTopology.getLane(id.computeShard(initialTopology.shards().size()));
-    lanes.get(lane).runOnActor(actor -> result.complete(actor.hasOutcome(id)));
+    lanes
+        .get(lane)
+        .runOnActor(
+            actor -> {
+              var unused = actor.checkForOutcome(id).thenAccept(result::complete);
+            });
     return result.completeOnTimeout(true, LOOKUP_TIMEOUT_MS, TimeUnit.MILLISECONDS);
   }
 

@@ -52,7 +52,10 @@ public final class ArchiveStore implements AutoCloseable {
   private static final int WRITER_COUNT = 8;
 
   /** Bounds the cores, and the writes in the disk's queue, that copies take from the trading. */
-  private static final int COPIER_COUNT = 4;
+  private static final int COPIER_COUNT = 8;
+
+  /** With a cold cache, each lookup waits for two reads in turn. */
+  private static final int LOOKUP_THREAD_COUNT = 8;
 
   static final String GROUP_FILE_SUFFIX = ".groups";
   static final String DROP_MARKER_SUFFIX = ".dropped";
@@ -74,6 +77,7 @@ public final class ArchiveStore implements AutoCloseable {
 
   private final List<ArchiveWorker> writers;
   private final List<ArchiveWorker> copiers;
+  private final List<ArchiveWorker> lookupWorkers;
   private final LockedDirectory directory;
   private final FileLabel clusterLabel;
   private final ArchiveSettings settings;
@@ -94,14 +98,9 @@ public final class ArchiveStore implements AutoCloseable {
     this.settings = settings;
     fileCache = settings.fileCache();
     directory = LockedDirectory.open(path, faults);
-    writers =
-        IntStream.range(0, WRITER_COUNT)
-            .mapToObj(index -> createWorker("archive-writer-" + index))
-            .toList();
-    copiers =
-        IntStream.range(0, COPIER_COUNT)
-            .mapToObj(index -> createWorker("archive-copier-" + index))
-            .toList();
+    writers = createWorkers("archive-writer-", WRITER_COUNT);
+    copiers = createWorkers("archive-copier-", COPIER_COUNT);
+    lookupWorkers = createWorkers("archive-lookup-", LOOKUP_THREAD_COUNT);
     indexer = createWorker("archive-indexer");
     merger = createWorker("archive-merger");
     reader = settings.executorFactory().apply("archive-reader");
@@ -219,6 +218,10 @@ public final class ArchiveStore implements AutoCloseable {
     return copiers.get(shard % COPIER_COUNT);
   }
 
+  ArchiveWorker getLookupWorker(int lookupNumber) {
+    return lookupWorkers.get(Math.floorMod(lookupNumber, LOOKUP_THREAD_COUNT));
+  }
+
   RecordFormat getRecordFormat(int shard, int epochDay) {
     return RecordFormat.of(clusterLabel.resolve(formatPartitionName(shard, epochDay)));
   }
@@ -227,7 +230,10 @@ public final class ArchiveStore implements AutoCloseable {
   @Override
   public synchronized void close() {
     Closeable writerCloser =
-        () -> Stream.concat(writers.stream(), copiers.stream()).forEach(ArchiveWorker::close);
+        () ->
+            Stream.of(writers, copiers, lookupWorkers)
+                .flatMap(List::stream)
+                .forEach(ArchiveWorker::close);
     try (directory;
         mergeScheduler;
         merger;
@@ -417,6 +423,10 @@ public final class ArchiveStore implements AutoCloseable {
       openArchives.remove(name);
       busyPartitions.remove(name);
     }
+  }
+
+  private List<ArchiveWorker> createWorkers(String namePrefix, int count) {
+    return IntStream.range(0, count).mapToObj(index -> createWorker(namePrefix + index)).toList();
   }
 
   private ArchiveWorker createWorker(String name) {

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +65,7 @@ final class FileArchive implements OutcomeArchive {
     hasJoinedMarker = store.getJoinedMarker(name).exists();
     accountIndex = store.openAccountIndex(name, file);
     store.mergeScheduler.addRunSet(runs);
+    loadSummaries(store.getCopier(shard));
     if (!file.isCreated()) {
       // The creation takes two syncs, for which the owner's thread must not wait.
       writer.submitTask(file::openFile);
@@ -93,6 +93,16 @@ final class FileArchive implements OutcomeArchive {
     }
   }
 
+  /** Until this ends, each lookup is a read on another thread. */
+  private void loadSummaries(ArchiveWorker worker) {
+    if (runs.getRunCount() > 0) {
+      worker.submitTask(
+          () -> {
+            while (runs.tryLoadStep()) {}
+          });
+    }
+  }
+
   /** The writer passes the batch on after the sync, so the index never points past the file. */
   private void storeIndexBatch(int nextBatchCapacity) {
     getAppender().requestSync();
@@ -113,23 +123,24 @@ final class FileArchive implements OutcomeArchive {
 
   @Override
   public @Nullable FinalGroup find(GroupKey id) {
+    return mayContain(id) ? createLookup(id).readGroup() : null;
+  }
+
+  @Override
+  public boolean mayContain(GroupKey id) {
     requireUsable();
-    LongArrayList offsets = index.findIdOffsets(store.computeHash(id, file));
-    for (int candidate = 0; candidate < offsets.size(); candidate++) {
-      RecordCursor cursor =
-          new RecordCursor(
-              file.format, getAppender(), offsets.getLong(candidate), LOOKUP_BUFFER_BYTES);
-      FinalGroup group = FinalGroup.decode(file.requirePayload(cursor));
-      if (group.group().id().isSameId(id)) {
-        return group;
-      }
-      // After a misdirected write the checksum is valid, but the record is of another key.
-      if (index.toIdKey(store.computeHash(group.group().id(), file))
-          != index.toIdKey(store.computeHash(id, file))) {
-        throw file.recordMisplacedRecord(offsets.getLong(candidate));
-      }
-    }
-    return null;
+    long key = computeKey(id);
+    return !index.findRecentOffsets(key).isEmpty() || runs.mayContain(key);
+  }
+
+  @Override
+  public ArchiveLookup createLookup(GroupKey id) {
+    requireUsable();
+    return new ArchiveLookup(id.toId(), this::computeKey, file, runs, index, getAppender());
+  }
+
+  private long computeKey(GroupKey id) {
+    return index.toIdKey(store.computeHash(id, file));
   }
 
   @Override

@@ -204,14 +204,17 @@ final class GroupFile implements Closeable {
     return Objects.requireNonNullElse(damagedOffsets.ceiling(0L), OutcomeArchive.NO_DAMAGE);
   }
 
-  /** Overwrites whole records. Intact bytes keep their values, so a torn write loses nothing. */
-  synchronized void repairRange(long offset, byte[] records) throws IOException {
+  /**
+   * Overwrites whole records. Intact bytes keep their values, so a torn write loses nothing. The
+   * end of a gap's copy, with {@code isCopy}, is not logged as a repair.
+   */
+  synchronized void repairRange(long offset, byte[] records, boolean isCopy) throws IOException {
     writeBytes(offset, ByteBuffer.wrap(records));
     syncContent();
     long endOffset = offset + records.length;
     if (endOffset < getSyncedBytes() && openCursor(endOffset).readPayload() == null) {
       damagedOffsets.add(endOffset);
-    } else {
+    } else if (!isCopy) {
       LOGGER.info("{} is repaired up to offset {}", path, endOffset);
     }
     damagedOffsets.subSet(offset, endOffset).clear();

@@ -27,6 +27,9 @@ final class IndexRun implements Closeable {
 
   private static final int VERIFY_BUFFER_BYTES = 64 << 10;
 
+  /** About 1 MiB of summaries. */
+  private static final int LOAD_STEP_BUCKET_COUNT = 1_024;
+
   private final Path path;
   private final ResourceCache<FileChannel>.Handle file;
   private final ResourceCache<FileMapping>.Handle summaries;
@@ -35,6 +38,7 @@ final class IndexRun implements Closeable {
   private final int bucketCount;
   private final long summariesOffset;
   private volatile boolean isDamaged;
+  private volatile int loadedBucketCount;
 
   private IndexRun(Path path, ResourceCache<FileChannel>.Handle file, FileCache cache)
       throws IOException {
@@ -49,11 +53,16 @@ final class IndexRun implements Closeable {
             in.getInt(), in.getLong(), in.getLong(), new ArchivePrefix(in.getLong(), in.getLong()));
     bucketCount = RunFormat.computeBucketCount(footer.entryCount());
     summariesOffset = RunFormat.computeSummariesOffset(footer.entryCount());
-    if (version != RunFormat.VERSION) {
+    if (version < RunFormat.OLDEST_VERSION || version > RunFormat.VERSION) {
       throw new CorruptLogException(
           path.toString(),
           footerOffset,
-          "the version is " + version + ": expected " + RunFormat.VERSION);
+          "the version is "
+              + version
+              + ": expected "
+              + RunFormat.OLDEST_VERSION
+              + " to "
+              + RunFormat.VERSION);
     }
     if (summariesOffset + (long) bucketCount * SUMMARY_BYTES != footerOffset) {
       throw new CorruptLogException(path.toString(), footerOffset, "the footer is invalid");
@@ -61,16 +70,17 @@ final class IndexRun implements Closeable {
     // A checksum of the mapping would crash the JVM at an unreadable page.
     CRC32C checksum = new CRC32C();
     long endOffset = fileBytes - Integer.BYTES;
-    for (long offset = summariesOffset; offset < endOffset; offset += VERIFY_BUFFER_BYTES) {
+    long startOffset = version == RunFormat.OLDEST_VERSION ? summariesOffset : footerOffset;
+    for (long offset = startOffset; offset < endOffset; offset += VERIFY_BUFFER_BYTES) {
       checksum.update(readBytes(offset, (int) Math.min(VERIFY_BUFFER_BYTES, endOffset - offset)));
     }
     if ((int) checksum.getValue() != in.getInt()) {
-      throw new CorruptLogException(path.toString(), summariesOffset, "the summaries are invalid");
+      throw new CorruptLogException(path.toString(), startOffset, "the checksum is invalid");
     }
     summaries = cache.mappings.createHandle(() -> file.applyPinned(this::mapSummaries));
   }
 
-  /** Opens {@code path}, and verifies all of it except the entries, which each read verifies. */
+  /** Opens {@code path}, and verifies its footer. Each read verifies its line or bucket. */
   static IndexRun open(Path path, FileCache cache) throws IOException {
     ResourceCache<FileChannel>.Handle file =
         cache.channels.createHandle(() -> FileChannel.open(path));
@@ -94,8 +104,31 @@ final class IndexRun implements Closeable {
     return footer.entryCount();
   }
 
-  /** Keeps the summaries mapped until {@link #unpinSummaries}. */
-  void pinSummaries() {
+  /**
+   * Verifies more of the summaries, which brings them into memory. One thread at a time may call
+   * this. Returns false once all are loaded, or the run is known to be damaged.
+   */
+  boolean tryLoadStep() {
+    int endBucket = Math.min(bucketCount, loadedBucketCount + LOAD_STEP_BUCKET_COUNT);
+    try {
+      for (int offset = loadedBucketCount * SUMMARY_BYTES;
+          offset < endBucket * SUMMARY_BYTES;
+          offset += RunFormat.LINE_BYTES) {
+        readLine(offset);
+      }
+    } catch (CorruptLogException e) {
+      return false;
+    }
+    loadedBucketCount = endBucket;
+    return endBucket < bucketCount;
+  }
+
+  /** Pins the summaries, until {@link #unpinSummaries}, only if they are loaded and mapped. */
+  boolean tryPinSummaries() {
+    return loadedBucketCount == bucketCount && summaries.tryPin();
+  }
+
+  private void pinSummaries() {
     try {
       summaries.pin();
     } catch (IOException e) {
@@ -122,6 +155,10 @@ final class IndexRun implements Closeable {
    */
   boolean mayContain(long key, long checkWord, long[] filterLine) {
     readPinnedLine(computeFilterOffset(key), checkWord, filterLine);
+    return matchesFilter(key, filterLine);
+  }
+
+  private static boolean matchesFilter(long key, long[] filterLine) {
     long missingBits = 0;
     for (int word = 0; word < DATA_WORDS_PER_LINE; word++) {
       missingBits |= RunFormat.computeFilterBit(key, word) & ~filterLine[word];
@@ -129,11 +166,11 @@ final class IndexRun implements Closeable {
     return missingBits == 0;
   }
 
-  void verifyFilterLine(long key) {
-    readLine(computeFilterOffset(key));
-  }
-
+  /** May wait for the disk. */
   void collectOffsets(long key, LongArrayList offsets) {
+    if (!matchesFilter(key, readLine(computeFilterOffset(key)))) {
+      return;
+    }
     ByteBuffer entries = readBucket(RunFormat.computeLine(key, bucketCount) / LINES_PER_BUCKET);
     for (int start = 0; start < entries.limit(); start += ENTRY_BYTES) {
       if (entries.getLong(start) == key) {

@@ -26,7 +26,13 @@ public interface OutcomeArchive extends AutoCloseable {
    */
   void append(GroupKey id, Encodable payload);
 
+  /** May wait for the disk. An actor uses {@link #mayContain} and {@link #createLookup} instead. */
   @Nullable FinalGroup find(GroupKey id);
+
+  /** Returns false if {@code id} is absent, and true if only a read can tell. Reads only memory. */
+  boolean mayContain(GroupKey id);
+
+  ArchiveLookup createLookup(GroupKey id);
 
   /**
    * Returns a page of up to {@code maxCount} groups below {@code endPosition}, from the first that

@@ -108,7 +108,7 @@ final class PartitionRepair {
 
   private synchronized void repairRange(long offset, byte[] records) throws IOException {
     if (!isClosed) {
-      file.repairRange(offset, records);
+      file.repairRange(offset, records, /* isCopy= */ runs.hasGap());
     }
   }
 

@@ -8,7 +8,7 @@ package io.leglock.storage.archive;
  * padding:   zeros up to a multiple of 64
  * summaries: for each bucket, 16 filter lines and a location line
  * footer:    version (4) | entry count (4) | key multiplier (8) | first position (8)
- *            | end position (8) | end offset (8) | CRC32C of the summaries and the footer (4)
+ *            | end position (8) | end offset (8) | CRC32C of the footer (4)
  *
  * filter line:   Bloom filter (56) | check word (8)
  * location line: first entry (8) | entry count (8) | CRC32C of the entries (8) | zeros (32)
@@ -23,7 +23,10 @@ package io.leglock.storage.archive;
  */
 final class RunFormat {
   /** Also covers the hash from which an ID gets its key. */
-  static final int VERSION = 3;
+  static final int VERSION = 4;
+
+  /** Its checksum covers the summaries too, so opening such a run must read them. */
+  static final int OLDEST_VERSION = 3;
 
   static final int ENTRY_BYTES = 16;
   static final int FOOTER_BYTES = 44;

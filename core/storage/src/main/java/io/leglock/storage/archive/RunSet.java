@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.agrona.collections.LongArrayList;
@@ -23,9 +25,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The runs that index a prefix of one shard's archive, oldest first. The actor looks keys up, the
- * index thread adds runs and the merge thread replaces them. The monitor of this object is held
- * only for a lookup or a change of the list, so a replaced run can be unmapped at once.
+ * The runs that index a prefix of one shard's archive, oldest first. The actor tests their filters,
+ * other threads read them, the index thread adds runs and the merge thread replaces them. No holder
+ * of this object's monitor waits for the disk, so the actor does not either.
  *
  * <p>A gap is a range of that prefix without a run: the groups that a new replica has yet to copy,
  * or those of a damaged run. A marker stores its end. While there is one, every lookup fails.
@@ -43,7 +45,12 @@ final class RunSet implements Closeable {
   private final Path directory;
   private final long keyMultiplier;
   private final List<IndexRun> runs = new ArrayList<>();
-  private final List<IndexRun> candidateRuns = new ArrayList<>();
+
+  /**
+   * Is shared while a thread reads runs outside the monitor, so that none is unmapped meanwhile.
+   */
+  private final ReadWriteLock unmapLock = new ReentrantReadWriteLock();
+
   private final long[] filterLine = new long[RunFormat.DATA_WORDS_PER_LINE];
   private long[] checkWords = new long[0];
   private final NavigableMap<Long, ArchivePrefix> gapEndsByPosition = new TreeMap<>();
@@ -88,7 +95,6 @@ final class RunSet implements Closeable {
     DurableFiles.syncPath(directory);
   }
 
-  /** Does not wait for the monitor, which a lookup holds while it reads from the disk. */
   int getRunCount() {
     return runCount;
   }
@@ -98,7 +104,6 @@ final class RunSet implements Closeable {
     return getPrefixBefore(Long.MAX_VALUE);
   }
 
-  /** Does not wait for the monitor. */
   boolean hasGap() {
     return hasGap;
   }
@@ -130,37 +135,67 @@ final class RunSet implements Closeable {
       runs.remove(run);
       runCount = runs.size();
     }
+    awaitReaders();
     run.close();
   }
 
-  synchronized void collectOffsets(long key, LongArrayList offsets) {
-    requireOpen();
-    if (hasGap) {
-      throw new CorruptLogException(directory.toString(), 0, "the index has a gap");
+  /** May wait for the disk. */
+  void collectOffsets(long key, LongArrayList offsets) {
+    unmapLock.readLock().lock();
+    try {
+      for (IndexRun run : listCompleteRuns()) {
+        run.collectOffsets(key, offsets);
+      }
+    } finally {
+      unmapLock.readLock().unlock();
     }
-    candidateRuns.clear();
+  }
+
+  /** Returns false only if the filters in memory show that {@code key} is absent. */
+  synchronized boolean mayContain(long key) {
+    requireOpen();
     int pinnedCount = 0;
     try {
-      for (; pinnedCount < runs.size(); pinnedCount++) {
-        runs.get(pinnedCount).pinSummaries();
+      while (pinnedCount < runs.size() && runs.get(pinnedCount).tryPinSummaries()) {
+        pinnedCount++;
       }
-      collectCandidateRuns(key);
-    } catch (InternalError e) {
-      // The error does not say which mapping failed. If none fails again, no filter is used.
-      runs.forEach(run -> run.verifyFilterLine(key));
-      candidateRuns.clear();
-      candidateRuns.addAll(runs);
+      return hasGap || pinnedCount < runs.size() || matchesAnyFilter(key);
+    } catch (InternalError | CorruptLogException e) {
+      // The caller's collectOffsets finds the run that has failed, and reports it.
+      return true;
     } finally {
       while (pinnedCount > 0) {
         runs.get(--pinnedCount).unpinSummaries();
       }
     }
-    for (int index = 0; index < candidateRuns.size(); index++) {
-      candidateRuns.get(index).collectOffsets(key, offsets);
+  }
+
+  /** Loads a part of the summaries that the opening has not read. Returns false if none is left. */
+  boolean tryLoadStep() {
+    unmapLock.readLock().lock();
+    try {
+      return listRuns().stream().anyMatch(IndexRun::tryLoadStep);
+    } finally {
+      unmapLock.readLock().unlock();
     }
   }
 
-  private void collectCandidateRuns(long key) {
+  private synchronized List<IndexRun> listCompleteRuns() {
+    requireOpen();
+    if (hasGap) {
+      throw new CorruptLogException(directory.toString(), 0, "the index has a gap");
+    }
+    return listRuns();
+  }
+
+  /** Returns once no thread reads a run that left the list before the call. */
+  @SuppressWarnings("LockNotBeforeTry") // Nothing runs under the lock.
+  private void awaitReaders() {
+    unmapLock.writeLock().lock();
+    unmapLock.writeLock().unlock();
+  }
+
+  private boolean matchesAnyFilter(long key) {
     if (checkWords.length < runs.size()) {
       checkWords = new long[runs.size()];
     }
@@ -170,9 +205,10 @@ final class RunSet implements Closeable {
     }
     for (int index = 0; index < runs.size(); index++) {
       if (runs.get(index).mayContain(key, checkWords[index], filterLine)) {
-        candidateRuns.add(runs.get(index));
+        return true;
       }
     }
+    return false;
   }
 
   synchronized @Nullable IndexRun findDamagedRun() {
@@ -243,14 +279,23 @@ final class RunSet implements Closeable {
       runCount = runs.size();
     }
     DurableFiles.syncPath(directory);
+    if (!replacedRuns.isEmpty()) {
+      awaitReaders();
+    }
   }
 
   /** Unmaps the runs, so {@link MergeScheduler#removeRunSet} must come first. */
   @Override
-  public synchronized void close() throws IOException {
-    isClosed = true;
-    while (!runs.isEmpty()) {
-      runs.remove(0).close();
+  public void close() throws IOException {
+    List<IndexRun> closedRuns;
+    synchronized (this) {
+      isClosed = true;
+      closedRuns = listRuns();
+      runs.clear();
+    }
+    awaitReaders();
+    for (IndexRun run : closedRuns) {
+      run.close();
     }
   }
 
@@ -304,8 +349,15 @@ final class RunSet implements Closeable {
       }
       try {
         if (file.toString().endsWith(FILE_SUFFIX)) {
-          validRuns.add(IndexRun.open(file, cache));
-          continue;
+          IndexRun run = IndexRun.open(file, cache);
+          // Only the first step, so that the time of a start does not grow with the run.
+          run.tryLoadStep();
+          if (!run.isDamaged()) {
+            validRuns.add(run);
+            continue;
+          }
+          run.close();
+          LOGGER.warn("Rebuilding the index from the group file, because {} is damaged", file);
         }
       } catch (CorruptLogException e) {
         LOGGER.warn("Rebuilding the index from the group file, because {}", e.getMessage());

@@ -33,7 +33,6 @@ final class RunWriter implements Closeable {
   private final ByteBuffer summaries;
   private final long[][] bucketLines = new long[LINES_PER_BUCKET + 1][DATA_WORDS_PER_LINE];
   private final CRC32C bucketChecksum = new CRC32C();
-  private final CRC32C summariesChecksum = new CRC32C();
   private long entriesOffset;
   private long summariesOffset;
   private int checksummedBytes;
@@ -87,7 +86,10 @@ final class RunWriter implements Closeable {
 
   /** Gives the complete file its name, and opens it. The caller syncs the directory. */
   IndexRun publishRun(FileCache cache) throws IOException {
-    return IndexRun.open(Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE), cache);
+    IndexRun run =
+        IndexRun.open(Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE), cache);
+    while (run.tryLoadStep()) {}
+    return run;
   }
 
   @Override
@@ -141,8 +143,7 @@ final class RunWriter implements Closeable {
   }
 
   private void writeSummaries() throws IOException {
-    summariesChecksum.update(summaries.flip().duplicate());
-    FileAccess.writeBytes(channel, summariesOffset, summaries);
+    FileAccess.writeBytes(channel, summariesOffset, summaries.flip());
     summariesOffset += summaries.limit();
     summaries.clear();
   }
@@ -153,11 +154,11 @@ final class RunWriter implements Closeable {
           path + " has " + entryCount + " entries: expected " + footer.entryCount());
     }
     finishBucketsBefore(bucketCount);
+    writeSummaries();
     summaries.putInt(RunFormat.VERSION).putInt(entryCount).putLong(footer.keyMultiplier());
     summaries.putLong(footer.firstPosition());
     summaries.putLong(footer.prefix().groupCount()).putLong(footer.prefix().endOffset());
-    writeSummaries();
-    summaries.putInt((int) summariesChecksum.getValue());
+    summaries.putInt((int) GroupFile.computeChecksum(summaries.array(), 0, summaries.position()));
     writeSummaries();
   }
 }

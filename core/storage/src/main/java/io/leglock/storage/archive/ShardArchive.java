@@ -48,6 +48,7 @@ public final class ShardArchive {
   private int currentEpochDay = TradeDates.NONE;
   private boolean hasSkippedAbsentId;
   private boolean isRemoved;
+  private int lookupCount;
   private Runnable syncListener = () -> {};
 
   /** Opens the partitions of {@code shard}. The simulation observes them with {@code decorator}. */
@@ -179,6 +180,19 @@ public final class ShardArchive {
     }
   }
 
+  /** See {@link OutcomeArchive#mayContain}. */
+  public boolean mayContain(GroupKey id) {
+    OutcomeArchive partition = findPartition(id.epochDay());
+    return partition != null && partition.mayContain(id);
+  }
+
+  /** Starts {@link ArchiveLookup#readGroup} on one of the node's lookup threads. */
+  public CompletableFuture<@Nullable FinalGroup> startLookup(ArchiveLookup lookup) {
+    ArchiveWorker worker = store.getLookupWorker(lookupCount++);
+    return CompletableFuture.supplyAsync(lookup::readGroup, task -> worker.submitTask(task::run));
+  }
+
+  /** May wait for the disk. */
   public @Nullable FinalGroup find(GroupKey id) {
     OutcomeArchive partition = findPartition(id.epochDay());
     return partition == null ? null : partition.find(id);

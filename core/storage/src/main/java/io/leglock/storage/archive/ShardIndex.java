@@ -28,6 +28,7 @@ final class ShardIndex {
 
   private final LongArrayList offsets = new LongArrayList();
   private IndexBatch batch = new IndexBatch(0);
+  private long finishedBatchCount;
 
   ShardIndex(RunSet runs, long keyMultiplier) {
     this.runs = runs;
@@ -49,9 +50,23 @@ final class ShardIndex {
     }
   }
 
-  /** Returns the candidates for {@code idHash}, in a list that the next lookup reuses. */
-  LongArrayList findIdOffsets(long idHash) {
-    return findOffsets(toIdKey(idHash));
+  /**
+   * Returns the candidates for {@code key} that are in memory, in a list that the next call reuses.
+   */
+  LongArrayList findRecentOffsets(long key) {
+    offsets.clear();
+    batch.collectOffsets(key, offsets);
+    if (!fullBatches.isEmpty()) {
+      for (IndexBatch fullBatch : fullBatches) {
+        fullBatch.collectOffsets(key, offsets);
+      }
+    }
+    return offsets;
+  }
+
+  /** Until this changes, {@link #findRecentOffsets} covers every group that is added. */
+  long getFinishedBatchCount() {
+    return finishedBatchCount;
   }
 
   /** Returns the offset of the last checkpoint at or before {@code position}, on any thread. */
@@ -73,6 +88,7 @@ final class ShardIndex {
   ArchiveWorker.Task finishBatch(ArchivePrefix prefix, int nextBatchCapacity) {
     IndexBatch fullBatch = batch;
     fullBatches.add(fullBatch);
+    finishedBatchCount++;
     batch = new IndexBatch(nextBatchCapacity);
     return () -> {
       runs.addRun(fullBatch, prefix);
@@ -92,19 +108,6 @@ final class ShardIndex {
 
   boolean isBacklogged() {
     return fullBatches.size() >= BACKLOG_BATCH_COUNT;
-  }
-
-  /** Reads memory first: a batch leaves memory only after its run is readable. */
-  private LongArrayList findOffsets(long key) {
-    offsets.clear();
-    batch.collectOffsets(key, offsets);
-    if (!fullBatches.isEmpty()) {
-      for (IndexBatch fullBatch : fullBatches) {
-        fullBatch.collectOffsets(key, offsets);
-      }
-    }
-    runs.collectOffsets(key, offsets);
-    return offsets;
   }
 
   long toIdKey(long idHash) {

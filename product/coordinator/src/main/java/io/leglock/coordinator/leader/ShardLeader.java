@@ -331,6 +331,7 @@ public final class ShardLeader implements GroupListener {
   /** Runs the timers, proposes the batched commands and returns the next deadline. */
   public long poll() {
     handleAnswers();
+    statusReader.poll();
     if (lane.getNowNs() >= nextTickNs) {
       nextTickNs = lane.getNowNs() + TIMER_TICK_NS;
       nextHeartbeatNs = venueLinks.poll(log.getDelayNs(), this::addGroups);

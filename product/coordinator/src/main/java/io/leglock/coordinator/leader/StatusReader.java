@@ -1,5 +1,6 @@
 package io.leglock.coordinator.leader;
 
+import io.leglock.coordinator.ArchiveLookups;
 import io.leglock.coordinator.Requester;
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.leader.LeaderGroupState.Flag;
@@ -9,6 +10,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.storage.log.CorruptLogException;
+import org.jspecify.annotations.Nullable;
 
 /** Reads groups linearizably, so that no client sees PENDING or NOT_FOUND after an outcome. */
 final class StatusReader {
@@ -17,16 +19,28 @@ final class StatusReader {
   private final ShardContext context;
   private final LeaderGroups groups;
   private final RollbackDetector rollbackDetector;
+  private final ArchiveLookups lookups;
   private int pendingReadCount;
 
   StatusReader(ShardContext context, LeaderGroups groups, RollbackDetector rollbackDetector) {
     this.context = context;
     this.groups = groups;
+    lookups = new ArchiveLookups(context.archive());
     this.rollbackDetector = rollbackDetector;
   }
 
   void readStatus(Requester requester, GroupId id) {
-    startRead(requester, () -> sendStatus(requester, id));
+    startRead(
+        requester,
+        () ->
+            lookups.findGroup(
+                id,
+                archived -> sendStatus(requester, id, archived),
+                failure -> failure.sendReply(requester, context.shard(), -1)));
+  }
+
+  void poll() {
+    lookups.poll();
   }
 
   /** Runs {@code read}, which claims to have every outcome. */
@@ -59,8 +73,7 @@ final class StatusReader {
             });
   }
 
-  private void sendStatus(Requester requester, GroupId id) {
-    FinalGroup archived = context.archive().find(id);
+  private void sendStatus(Requester requester, GroupId id, @Nullable FinalGroup archived) {
     LeaderGroupState group = groups.findById(id);
     if (archived != null) {
       context

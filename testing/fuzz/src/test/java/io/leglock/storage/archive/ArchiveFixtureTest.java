@@ -1,5 +1,6 @@
 package io.leglock.storage.archive;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.formats.Fixtures;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.agrona.collections.LongArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -97,6 +99,18 @@ class ArchiveFixtureTest {
     assertThatThrownBy(() -> IndexRun.open(path, new FileCache(2, 1)))
         .isInstanceOf(CorruptLogException.class)
         .hasMessageContaining("the version is 2");
+  }
+
+  @Test
+  void readsAnIndexRunOfVersionThree() throws IOException {
+    Path path = Files.write(directory.resolve("3-5.run"), Fixtures.readBytes("index-run-v3"));
+    LongArrayList offsets = new LongArrayList();
+
+    try (IndexRun run = IndexRun.open(path, new FileCache(2, 1))) {
+      run.collectOffsets(0xFEDC_BA98_7654_3210L, offsets);
+    }
+
+    assertThat(offsets).containsExactly(560L);
   }
 
   @Test
