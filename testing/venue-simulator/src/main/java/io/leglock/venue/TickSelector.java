@@ -9,13 +9,10 @@ final class TickSelector {
   static final int MAX_TICK_NS = 4 * SimulatedVenue.TICK_NS;
 
   /**
-   * The tick grows by one step while the queueing time exceeds this for each step that it has. A
-   * step adds about 1 ms to a group, which waits for six syncs on the same disk.
+   * The queueing time above which the tick grows by a step, from each of its shorter values. It
+   * shrinks again below half of that. An idle machine has up to 0.3 ms.
    */
-  private static final long START_QUEUEING_NS = 800_000;
-
-  /** A step about halves the queueing time, and an idle machine has up to 0.3 ms. */
-  private static final long END_QUEUEING_NS = START_QUEUEING_NS / 2;
+  private static final long[] STEP_QUEUEING_NS = {800_000, 1_100_000, 1_400_000};
 
   private static final int MEAN_SYNC_COUNT = 64;
 
@@ -31,9 +28,9 @@ final class TickSelector {
     minSyncNs = Math.min(durationNs, minSyncNs + minSyncNs / MIN_SYNC_COUNT + 1);
     long queueingNs = Math.min(durationNs - minSyncNs, MAX_TICK_NS);
     meanQueueingNs += (queueingNs - meanQueueingNs) / MEAN_SYNC_COUNT;
-    if (meanQueueingNs > stepCount * START_QUEUEING_NS && getTickNs() < MAX_TICK_NS) {
+    if (stepCount <= STEP_QUEUEING_NS.length && meanQueueingNs > STEP_QUEUEING_NS[stepCount - 1]) {
       stepCount++;
-    } else if (meanQueueingNs < (stepCount - 1) * END_QUEUEING_NS) {
+    } else if (stepCount > 1 && meanQueueingNs < STEP_QUEUEING_NS[stepCount - 2] / 2) {
       stepCount--;
     }
     return getTickNs();
