@@ -4,7 +4,7 @@ import io.leglock.protocol.codec.Decoder;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Spaces the small writes of one connection by half of its measured round trip. A queue in the
+ * Spaces the small writes of one connection by its measured round trip. A queue in the
  * network or at the peer lengthens the round trip, and so lowers the packet rate that causes it.
  * See journal/write-pacing.md.
  *
@@ -32,7 +32,7 @@ final class WritePacer {
 
   /** Returns the earliest time for a small write. */
   long getNextWriteNs() {
-    return lastWriteNs + Math.max(roundTripNs / 2, MIN_SPACING_NS);
+    return lastWriteNs + Math.max(roundTripNs, MIN_SPACING_NS);
   }
 
   /** Records a write of {@code output}, and adds the frames that are due to it. */

@@ -18,17 +18,17 @@ class WritePacerTest {
   private int pingCount;
 
   @Test
-  void spacingFollowsHalfOfTheRoundTripAndExcludesThePeersIdleTime() {
+  void spacingFollowsTheRoundTripAndExcludesThePeersIdleTime() {
     assertThat(sender.getNextWriteNs()).isLessThan(nowNs);
-    assertThat(measureSpacingNs(/* oneWayNs= */ 3 * MS)).isCloseTo(3 * MS, within(MS / 100));
-    assertThat(measureSpacingNs(/* oneWayNs= */ MS)).isCloseTo(MS, within(MS / 100));
+    assertThat(measureSpacingNs(/* oneWayNs= */ 3 * MS)).isCloseTo(6 * MS, within(MS / 100));
+    assertThat(measureSpacingNs(/* oneWayNs= */ MS)).isCloseTo(2 * MS, within(MS / 100));
   }
 
   @Test
   void spacingIsBoundedForANearAndForADistantPeer() {
     assertThat(measureSpacingNs(/* oneWayNs= */ MS / 10)).isEqualTo(WritePacer.MIN_SPACING_NS);
     assertThat(measureSpacingNs(/* oneWayNs= */ 260 * MS))
-        .isCloseTo(WritePacer.MAX_ROUND_TRIP_NS / 2, within(MS / 100));
+        .isCloseTo(WritePacer.MAX_ROUND_TRIP_NS, within(MS / 100));
   }
 
   @Test

@@ -30,7 +30,7 @@ class TickSelectorTest {
     assertThat(recordSyncs(500, 750_000)).isEqualTo(4_000_000);
     assertThat(recordSyncs(300, 1_500_000)).isEqualTo(6_000_000);
     assertThat(recordSyncs(300, 50_000_000)).isEqualTo(TickSelector.MAX_TICK_NS);
-    assertThat(recordSyncs(600, 900_000)).isEqualTo(6_000_000);
+    assertThat(recordSyncs(450, 1_030_000)).isEqualTo(6_000_000);
     assertThat(recordSyncs(100, IDLE_SYNC_NS)).isEqualTo(SimulatedVenue.TICK_NS);
   }
 
