@@ -1,5 +1,5 @@
 extends: unattended.yaml
-description: The same events at a low rate, with six venues and a spare timeout of 5 s
+description: The same events and a downgrade at a low rate, with six venues and a spare timeout of 5 s
 durationSeconds: 80
 warmUpSeconds: 5
 cluster: {venueCount: 6, gatewayCount: 2, laneCount: 1, shardCount: 3, spareTimeoutSeconds: 5}

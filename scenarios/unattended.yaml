@@ -9,8 +9,6 @@ faults:
   - {action: close, target: every_third_venue, atSeconds: 15, untilSeconds: 55}
   - {action: stop, target: every_third_venue, atSeconds: 20, untilSeconds: 30}
   - {action: stop, target: C1, atSeconds: 125, untilSeconds: 130}
-  - {action: upgrade, target: C2, atSeconds: 140}
-  - {action: downgrade, target: C2, atSeconds: 141}
   - {action: upgrade, target: [all_coordinators, all_gateways], atSeconds: 142}
   - {action: finalize_upgrade, atSeconds: 143}
   - {action: kill, target: V03, atSeconds: 315}
