@@ -1,7 +1,7 @@
 # Backup, restore and rebuild
 
 There was no backup, and a shard that was behind its venues stayed stopped for ever. The options were compared on paper.
-[One procedure](recovery.md) has since replaced `restore` and `rebuild`.
+[One procedure](recovery.md) has since replaced `restore` and `rebuild`, and backups have become [incremental](incremental-backup.md).
 
 | Backup | Result |
 |---|---|

@@ -76,7 +76,6 @@ public final class LaneContext {
   /** Messages between the shards of this lane, which its next poll delivers. */
   final ArrayDeque<ShardMessage> localMessages = new ArrayDeque<>();
 
-  final FragmentBuffer recoveryFragments = new FragmentBuffer();
   private final Set<String> revokedTokenHashes = new HashSet<>();
   private final LanePaths paths = new LanePaths(this);
 

@@ -32,7 +32,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** Serves backups and recoveries on a shard's Raft leader, which a stopped shard has too. */
-record RecoveryService(ShardContext context, FeedReader feedReader) {
+record RecoveryService(ShardContext context, FeedReader feedReader, FragmentBuffer fragments) {
   private static final int LOOKUP_BYTES = 256 << 10;
   private static final Outcome PLACEHOLDER_OUTCOME =
       Outcome.ofAbort(AbortReason.of(AbortCode.REASON_LOST));
@@ -92,8 +92,7 @@ record RecoveryService(ShardContext context, FeedReader feedReader) {
   }
 
   private void onFragment(Requester requester, RecoveryFragment fragment, Runnable reply) {
-    FragmentBuffer buffer = context.lane().recoveryFragments;
-    if (!buffer.tryAddFragment(fragment)) {
+    if (!fragments.tryAddFragment(fragment)) {
       requester.sendError(
           ErrorCode.INVALID,
           "the leader cannot add a change's fragment at offset %d: repeat the command"
@@ -103,14 +102,14 @@ record RecoveryService(ShardContext context, FeedReader feedReader) {
     } else {
       RecoveryChange change;
       try {
-        change = buffer.decodeChange();
+        change = fragments.decodeChange();
       } catch (MalformedDataException e) {
         requester.sendError(ErrorCode.INVALID, "the fragments are no change: " + e.getMessage());
         return;
       }
       Runnable finalReply =
           () -> {
-            buffer.releaseBytes();
+            fragments.releaseBytes();
             reply.run();
           };
       runOrRedirect(requester, () -> proposeChange(requester, change, finalReply));

@@ -52,6 +52,7 @@ final class ShardReplica {
   private final OutcomeOutbox outcomeOutbox;
   private final ShardFeed feed;
   private final ArchiveLookups lookups;
+  private final FragmentBuffer recoveryFragments = new FragmentBuffer();
 
   ShardReplica(
       int index,
@@ -177,7 +178,8 @@ final class ShardReplica {
       RecoveryService service =
           new RecoveryService(
               new ShardContext(index, lane, replica, state, archive, outcomeOutbox),
-              feed.getReader());
+              feed.getReader(),
+              recoveryFragments);
       if (leader != null
           && !request.stopsShard()
           && request.change() == null

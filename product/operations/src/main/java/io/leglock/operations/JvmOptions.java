@@ -154,6 +154,10 @@ public final class JvmOptions {
   /** The load generator and the checker allocate quickly on several threads. */
   private static final List<String> BULK_COMMAND = joinLists(PARALLEL_GC, "-Xmn1g", "-Xms1500m");
 
+  /** An export allocates on several threads, but must leave the memory to the host's venues. */
+  private static final List<String> LEDGER_COMMAND =
+      List.of("-XX:+UseParallelGC", GC_THREADS, "-Xmn256m", "-Xms320m");
+
   /**
    * These mostly wait, often beside loaded servers, from which the C2 compiler would take cores.
    */
@@ -187,6 +191,7 @@ public final class JvmOptions {
       case "venue" -> mergeOptions(venueOptions, "LEGLOCK_VENUE_OPTIONS");
       case "run", "load", "benchmark", "check", "simulate", "recover", "reconcile" ->
           mergeOptions(BULK_COMMAND, "LEGLOCK_OPTIONS");
+      case "ledger" -> mergeOptions(LEDGER_COMMAND, "LEGLOCK_OPTIONS");
       case "demo", "cluster", "node", "token", "limit", "kill-switch" ->
           mergeOptions(OPERATOR_COMMAND, "LEGLOCK_OPTIONS");
       default -> mergeOptions(OTHER_COMMAND, "LEGLOCK_OPTIONS");

@@ -15,7 +15,7 @@ public final class ParallelTasks {
   public static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
   /** The thread count for tasks that mostly wait for a shard. */
-  public static final int MAX_THREAD_COUNT = 64;
+  public static final int MAX_THREAD_COUNT = 32;
 
   private ParallelTasks() {}
 

@@ -104,7 +104,7 @@ public final class LedgerReader {
 
   /** Returns whether the venue holds {@code sequence} for aborted, and never had its lock. */
   public boolean hasTombstone(int shard, long sequence) {
-    return getTombstones(shard).contains(sequence);
+    return tombstonesByShard.getOrDefault(shard, Set.of()).contains(sequence);
   }
 
   private Set<Long> getTombstones(int shard) {

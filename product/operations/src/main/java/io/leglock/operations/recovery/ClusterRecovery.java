@@ -1,6 +1,7 @@
 package io.leglock.operations.recovery;
 
 import io.leglock.operations.ClusterException;
+import io.leglock.operations.ParallelTasks;
 import io.leglock.participant.ledger.LedgerEvent;
 import io.leglock.participant.ledger.LockEvent;
 import io.leglock.protocol.group.FinalGroup;
@@ -20,7 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * stopped shard lacks, so the whole can be interrupted and repeated. See journal/recovery.md.
  *
  * @param ledgers those of stopped venues, which can no longer end a group among themselves
- * @param reporter gets each group that is not restored whole, with what is not known of it
+ * @param reporter gets each group that is not restored whole, with what is not known of it. The
+ *     shards are loaded in parallel, so several threads call it.
  * @param dropReporter gets each stored outcome before the restored drop of its date deletes it
  */
 public record ClusterRecovery(
@@ -71,13 +73,14 @@ public record ClusterRecovery(
     ledgerCheck.run();
 
     ControlRecovery controls;
-    SortedSet<Integer> lackingVenues = new TreeSet<>();
+    SortedSet<Integer> lackingVenues = new ConcurrentSkipListSet<>();
     try (ScratchFile file = new ScratchFile();
         Reconciler reconciler = new Reconciler(shards, ledgers)) {
       List<SequenceOwners> owners = shards.stream().map(shard -> new SequenceOwners(file)).toList();
       ledgers.readEvents(
           event -> owners.get(event.shard()).addOwner(event.sequence(), event.order().id()));
-      List<Backup.Summary> summaries = shards.stream().map(this::checkBackup).toList();
+      List<Backup.Summary> summaries =
+          ParallelTasks.mapInputs(shards, ParallelTasks.MAX_THREAD_COUNT, this::checkBackup);
       for (ShardClient shard : shards) {
         requireLedgerEnds(
             shard, owners.get(shard.index()), summaries.get(shard.index()).endSequence());
@@ -95,23 +98,28 @@ public record ClusterRecovery(
                 new ArrayList<>()));
       }
       controls = new ControlRecovery(shards, summaries, ledgers.getDroppedEpochDays());
-      for (ShardClient shard : shards) {
-        Set<Integer> droppedEpochDays = controls.listDroppedEpochDays(shard);
-        reconciler.skipTradeDates(shard, droppedEpochDays);
-        loadBackup(
-            loads.get(shard.index()), owners.get(shard.index()), droppedEpochDays, reconciler);
-      }
+      forEachLoad(
+          loads,
+          load -> {
+            ShardClient shard = load.shard();
+            Set<Integer> droppedEpochDays = controls.listDroppedEpochDays(shard);
+            reconciler.skipTradeDates(shard, droppedEpochDays);
+            loadBackup(load, owners.get(shard.index()), droppedEpochDays, reconciler);
+          });
       reconciler.scanRanges();
       reconciler.loadEvidence();
-      for (ShardClient shard : shards) {
-        reconciler.readEvidence(shard.index(), page -> page.forEach(this::requireLedgerEvents));
-      }
+      forEachLoad(
+          loads,
+          load ->
+              reconciler.readEvidence(
+                  load.shard().index(), page -> page.forEach(this::requireLedgerEvents)));
       ledgers.requireWholeLedgers();
 
-      for (ShardLoad load : loads) {
-        reconciler.readEvidence(
-            load.shard().index(), page -> loadLedgers(load, page, lackingVenues));
-      }
+      forEachLoad(
+          loads,
+          load ->
+              reconciler.readEvidence(
+                  load.shard().index(), page -> loadLedgers(load, page, lackingVenues)));
       loads.forEach(this::abortGroupsOfConflictingLedgers);
       loads.forEach(this::reportOpenGroups);
     }
@@ -152,6 +160,10 @@ public record ClusterRecovery(
                 ? "each halt of an account and each close that the nodes have lost."
                 : "each change since the backup."));
     progress.accept(description);
+  }
+
+  private static void forEachLoad(List<ShardLoad> loads, Consumer<ShardLoad> step) {
+    ParallelTasks.forEachInput(loads, ParallelTasks.MAX_THREAD_COUNT, step);
   }
 
   private Backup.Summary checkBackup(ShardClient shard) {

@@ -19,8 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -35,11 +35,11 @@ public final class LedgerSet {
   private final Set<Integer> incompleteVenues;
   private final List<LedgerReader> readerByVenue = new ArrayList<>();
   private final Set<Integer> droppedEpochDays = new TreeSet<>();
-  private final Map<Integer, String> problemByVenue = new TreeMap<>();
+  private final Map<Integer, String> problemByVenue = new ConcurrentSkipListMap<>();
   private final Set<Integer> differingVenues = new TreeSet<>();
   private final Set<Integer> damagedVenues = new TreeSet<>();
   private IntFunction<VenueSchedule> schedules = venue -> VenueSchedule.ALWAYS_OPEN;
-  private final Map<Integer, GroupId> conflictingIdByVenue = new TreeMap<>();
+  private final Map<Integer, GroupId> conflictingIdByVenue = new ConcurrentSkipListMap<>();
   private boolean acceptsEmptiedLedgers;
 
   /** One file of a ledger. It starts with a checkpoint, so it can be read alone. */
@@ -95,15 +95,20 @@ public final class LedgerSet {
     }
   }
 
+  /** Returns the segments in the order of {@link #readEvents}. */
+  List<Segment> listSegments() {
+    return listSegmentsByVenue().stream().flatMap(List::stream).toList();
+  }
+
   /** Returns each ledger's segments in order. None of the lists is empty. */
   List<List<Segment>> listSegmentsByVenue() {
     return ParallelTasks.mapInputs(
         IntStream.range(0, directoryByVenue.size()).mapToObj(this::getLedger).toList(),
         ParallelTasks.CORE_COUNT,
-        this::listSegments);
+        this::listLedgerSegments);
   }
 
-  private List<Segment> listSegments(StoredLedger ledger) {
+  private List<Segment> listLedgerSegments(StoredLedger ledger) {
     try {
       if (acceptsEmptiedLedgers) {
         ledger.requireNoGap();
@@ -137,7 +142,8 @@ public final class LedgerSet {
 
   /** Throws if a ledger belongs to another cluster or venue. */
   public void requireOwnLedgers() {
-    readEvents(event -> {});
+    ParallelTasks.forEachInput(
+        listSegments(), ParallelTasks.CORE_COUNT, segment -> readSegment(segment, event -> {}));
   }
 
   void reportIncomplete(int venue, String reason) {

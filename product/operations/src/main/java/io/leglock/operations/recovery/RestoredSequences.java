@@ -50,13 +50,16 @@ final class RestoredSequences {
 
   private void readCandidateEvents(
       LedgerSet ledgers, int shard, Consumer<LedgerEvent> eventConsumer) {
-    ledgers.readEvents(
-        event -> {
-          if (event.shard() == shard
-              && sequencesByIdHash.containsKey(event.order().id().computeSeededHash())) {
-            eventConsumer.accept(event);
-          }
-        });
+    for (LedgerSet.Segment segment : ledgers.listSegments()) {
+      ledgers.readSegment(
+          segment,
+          event -> {
+            if (event.shard() == shard
+                && sequencesByIdHash.containsKey(event.order().id().computeSeededHash())) {
+              eventConsumer.accept(event);
+            }
+          });
+    }
   }
 
   private static long computeAttemptKey(LedgerEvent event) {

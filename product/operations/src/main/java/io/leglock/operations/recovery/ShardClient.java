@@ -1,6 +1,7 @@
 package io.leglock.operations.recovery;
 
 import io.leglock.client.LeglockClient;
+import io.leglock.client.RequestFailedException;
 import io.leglock.operations.ClusterException;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoded;
@@ -8,6 +9,7 @@ import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.feed.FeedEntries;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.RecoveryFragment;
 import io.leglock.protocol.message.client.RecoveryReply;
@@ -21,7 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
@@ -39,7 +41,10 @@ public record ShardClient(Sender client, int index) {
   /** A request stays under its frame limit with a change or a fragment of this size. */
   private static final int MAX_CHANGE_BYTES = 13 << 10;
 
-  private static final int MAX_BATCH_BYTES = 12 << 10;
+  /** Each batch waits for a sync of the shard's log. A lane applies one within milliseconds. */
+  private static final int MAX_BATCH_BYTES = 160 << 10;
+
+  private static final int MAX_FRAGMENTED_ATTEMPTS = 5;
 
   private static final int MAX_BATCH_IDS = 160;
 
@@ -162,11 +167,26 @@ public record ShardClient(Sender client, int index) {
     RecoveryReply reply =
         bytes.length <= MAX_CHANGE_BYTES
             ? sendRequest(false, change, List.of())
-            : sendFragments(bytes);
+            : sendFragmentsWithRetry(bytes);
     if (reply.stop() == null && change.ledgerEnds().isEmpty()) {
       throw new ClusterException("shard " + index + " is no longer stopped: repeat the command");
     }
     return reply;
+  }
+
+  /** A new leader lacks the earlier fragments, and rejects the next one. */
+  private RecoveryReply sendFragmentsWithRetry(byte[] bytes) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return sendFragments(bytes);
+      } catch (ClusterException e) {
+        if (attempt == MAX_FRAGMENTED_ATTEMPTS
+            || !(e.getCause() instanceof RequestFailedException cause)
+            || cause.getCode() != ErrorCode.INVALID) {
+          throw e;
+        }
+      }
+    }
   }
 
   private RecoveryReply sendFragments(byte[] bytes) {
@@ -211,12 +231,13 @@ public record ShardClient(Sender client, int index) {
 
   private static RecoveryReply awaitReply(CompletableFuture<RecoveryReply> reply) {
     try {
-      return reply.join();
-    } catch (CompletionException e) {
-      throw new ClusterException(
-          Objects.requireNonNullElse(e.getCause(), e).getMessage()
-              + ": see `leglock cluster status`",
-          e);
+      return reply.get();
+    } catch (ExecutionException e) {
+      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+      throw new ClusterException(cause.getMessage() + ": see `leglock cluster status`", cause);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new ClusterException("interrupted while waiting for a shard", e);
     }
   }
 }

@@ -11,15 +11,19 @@ import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.RecoveryChange;
+import io.leglock.protocol.message.client.RecoveryFragment;
 import io.leglock.protocol.message.client.ShardControls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LargeRecoveryTest {
   private static final int LOST_GROUP_COUNT = 100_000;
@@ -57,6 +61,38 @@ class LargeRecoveryTest {
     cluster.applyChange(0, RecoveryChange.ofControls(new ShardControls(halts, List.of())));
 
     assertThat(cluster.shards.get(0).readState().controls().halts()).hasSize(halts.size() + 1);
+  }
+
+  /** Another change for the same shard makes its leader lose the earlier fragments. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 100"})
+  void appliesAChangeWhoseFragmentsAlternateWithThoseOfAnother(int otherShard, int otherCount) {
+    RecoveryFixture cluster = new RecoveryFixture(root);
+    cluster.shards.forEach(ShardClient::stopShard);
+    AtomicInteger remainingCount = new AtomicInteger(otherCount);
+    ShardClient shard =
+        new ShardClient(
+            (index, requestFactory) -> {
+              RecoveryFragment fragment = requestFactory.apply(2).fragment();
+              if (fragment.offset() > 0 && remainingCount.getAndDecrement() > 0) {
+                cluster.shards.get(otherShard).applyChange(createHalts(5_000, 10_000));
+              }
+              return cluster.shards.get(0).client().sendRecoveryRequest(index, requestFactory);
+            },
+            0);
+
+    shard.applyChange(createHalts(0, 5_000));
+
+    assertThat(cluster.shards.get(0).readState().controls().halts())
+        .hasSize(otherShard == 0 ? 10_000 : 5_000);
+  }
+
+  private static RecoveryChange createHalts(int firstAccount, int endAccount) {
+    List<Halt> halts =
+        IntStream.range(firstAccount, endAccount)
+            .mapToObj(account -> new Halt(account, 1))
+            .toList();
+    return RecoveryChange.ofControls(new ShardControls(halts, List.of()));
   }
 
   @Test

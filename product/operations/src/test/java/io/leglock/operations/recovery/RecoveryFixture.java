@@ -2,6 +2,7 @@ package io.leglock.operations.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.client.RequestFailedException;
 import io.leglock.coordinator.CoordinatorLane;
 import io.leglock.coordinator.ShardSettings;
 import io.leglock.participant.ledger.EntryType;
@@ -36,6 +37,7 @@ import io.leglock.protocol.message.client.Hello;
 import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.RecoveryRequest;
+import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.commit.Resolved;
@@ -324,6 +326,10 @@ final class RecoveryFixture {
       int unusedShard, LongFunction<RecoveryRequest> requestFactory) {
     ClientReply reply = sendRequest(requestFactory.apply(2));
 
+    if (reply instanceof Rejection rejection) {
+      return CompletableFuture.failedFuture(
+          new RequestFailedException(rejection.code(), rejection.detail()));
+    }
     assertThat(reply).isInstanceOf(RecoveryReply.class);
     return CompletableFuture.completedFuture((RecoveryReply) reply);
   }

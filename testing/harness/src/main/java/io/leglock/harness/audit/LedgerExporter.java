@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LedgerExporter {
   /** Counts events and fills. The lines of such a batch fit a core's cache. */
-  private static final int BATCH_SIZE = 4_096;
+  private static final int BATCH_SIZE = 2_048;
 
   private static final int THREAD_COUNT = Math.min(8, ParallelTasks.CORE_COUNT);
   private static final int MAX_PENDING_BATCHES = 2 * THREAD_COUNT;
@@ -40,6 +40,7 @@ public final class LedgerExporter {
   private final OutputStream out;
   private final ExecutorService threads;
   private final byte[] ledgerSizes;
+  private final LedgerLines.PartCache partCache = new LedgerLines.PartCache();
   private final BitSet startedVenues = new BitSet();
 
   /** Each yields its buffer for reuse once it is written. */
@@ -131,7 +132,7 @@ public final class LedgerExporter {
   private void submitBatch() {
     LedgerLines lines =
         pendingBatches.size() < MAX_PENDING_BATCHES
-            ? new LedgerLines(markets)
+            ? new LedgerLines(markets, partCache)
             : ParallelTasks.awaitResult(pendingBatches.remove());
     List<LedgerEvent> batch = events;
     byte[] firstFields = startsVenue ? ledgerSizes : NO_FIELDS;

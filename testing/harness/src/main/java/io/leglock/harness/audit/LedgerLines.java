@@ -22,18 +22,19 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.AsciiEncoding;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * Formats ledger events as JSON Lines in a buffer, mostly by copying cached parts of a line. One
  * thread at a time uses it.
  */
 final class LedgerLines {
-  private static final int MAX_CACHED_COUNT = 16_384;
+  private static final int CACHE_SIZE = 1 << 16;
 
   private static final List<byte[]> EVENT_PARTS =
       Stream.of(LockEvent.values()).map(event -> toBytes(",\"event\":\"" + event + "\"")).toList();
@@ -41,6 +42,11 @@ final class LedgerLines {
       Stream.of(Side.values())
           .map(side -> toBytes(",\"side\":\"" + side + "\",\"quantity\":"))
           .toList();
+  private static final byte[] DIGIT_PAIRS =
+      toBytes(
+          IntStream.range(100, 200)
+              .mapToObj(value -> Integer.toString(value).substring(1))
+              .collect(Collectors.joining()));
   private static final byte[] LEG_INDEX = toBytes("\",\"legIndex\":");
   private static final byte[] FIRST_FILL = toBytes("{\"quantity\":");
   private static final byte[] LATER_FILL = toBytes(",{\"quantity\":");
@@ -56,15 +62,28 @@ final class LedgerLines {
   /** {@code tickSize} and {@code lotSize} are unscaled, or 0 if only a BigDecimal formats them. */
   @SuppressWarnings("ArrayRecordComponent")
   private record SymbolParts(
-      byte[] symbol, byte[] contract, Units units, int tickSize, int lotSize) {}
+      long key, byte[] symbol, byte[] contract, Units units, int tickSize, int lotSize) {}
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record LineStart(long key, byte[] bytes) {}
+
+  /**
+   * The parts of recent accounts and symbols, for all threads. One venue is exported at a time, so
+   * the index alone selects a slot, and the key also has the venue.
+   */
+  static final class PartCache {
+    private final AtomicReferenceArray<LineStart> starts = new AtomicReferenceArray<>(CACHE_SIZE);
+    private final AtomicReferenceArray<SymbolParts> symbols =
+        new AtomicReferenceArray<>(CACHE_SIZE);
+  }
 
   private final Markets markets;
+  private final PartCache cache;
   private final Encoder out = new Encoder();
-  private final Long2ObjectHashMap<byte[]> startByVenueAndAccount = new Long2ObjectHashMap<>();
-  private final Long2ObjectHashMap<SymbolParts> partsByVenueAndSymbol = new Long2ObjectHashMap<>();
   private final Int2ObjectHashMap<byte[]> datePartByEpochDay = new Int2ObjectHashMap<>();
 
-  LedgerLines(Markets markets) {
+  LedgerLines(Markets markets, PartCache cache) {
+    this.cache = cache;
     this.markets = markets;
   }
 
@@ -143,10 +162,12 @@ final class LedgerLines {
 
   private byte[] getLineStart(int venue, int account) {
     long key = ((long) venue << Integer.SIZE) | account;
-    byte[] start = startByVenueAndAccount.get(key);
-    return start != null
-        ? start
-        : putCached(startByVenueAndAccount, key, formatLineStart(venue, account));
+    LineStart start = cache.starts.get(account % CACHE_SIZE);
+    if (start == null || start.key != key) {
+      start = new LineStart(key, formatLineStart(venue, account));
+      cache.starts.set(account % CACHE_SIZE, start);
+    }
+    return start.bytes;
   }
 
   private byte[] formatLineStart(int venue, int account) {
@@ -170,11 +191,15 @@ final class LedgerLines {
 
   private SymbolParts getSymbolParts(Leg leg) {
     long key = ((long) leg.venue() << Integer.SIZE) | leg.symbol();
-    SymbolParts parts = partsByVenueAndSymbol.get(key);
-    return parts != null ? parts : putCached(partsByVenueAndSymbol, key, formatSymbolParts(leg));
+    SymbolParts parts = cache.symbols.get(leg.symbol() % CACHE_SIZE);
+    if (parts == null || parts.key != key) {
+      parts = formatSymbolParts(key, leg);
+      cache.symbols.set(leg.symbol() % CACHE_SIZE, parts);
+    }
+    return parts;
   }
 
-  private SymbolParts formatSymbolParts(Leg leg) {
+  private SymbolParts formatSymbolParts(long key, Leg leg) {
     Contract contract = markets.getInstrument(leg).contract();
     Units units = contract.units();
     String contractFields =
@@ -185,6 +210,7 @@ final class LedgerLines {
                 + quoteText(contract.currency())
             : "";
     return new SymbolParts(
+        key,
         toBytes(",\"symbol\":" + quoteText(markets.formatSymbol(leg))),
         toBytes(contractFields + ",\"fills\":["),
         units,
@@ -196,14 +222,6 @@ final class LedgerLines {
     return unit.scale() >= 0 && unit.unscaledValue().bitLength() < Integer.SIZE
         ? unit.unscaledValue().intValue()
         : 0;
-  }
-
-  private static <T> T putCached(Long2ObjectHashMap<T> cache, long key, T value) {
-    if (cache.size() == MAX_CACHED_COUNT) {
-      cache.clear();
-    }
-    cache.put(key, value);
-    return value;
   }
 
   private void addQuantity(byte[] prefix, long lots, SymbolParts parts) {
@@ -239,18 +257,23 @@ final class LedgerLines {
 
   /** Like {@link BigDecimal#toPlainString}, for arguments that are not negative. */
   private void addDecimal(long unscaledValue, int scale) {
-    int length = Math.max(AsciiEncoding.digitCount(unscaledValue), scale + 1) + (scale > 0 ? 1 : 0);
-    int start = out.claimBytes(length);
+    int digitCount = Math.max(AsciiEncoding.digitCount(unscaledValue), scale + 1);
+    int start = out.claimBytes(digitCount + (scale > 0 ? 1 : 0));
     byte[] buffer = out.getBuffer();
-    int pointOffset = scale > 0 ? start + length - 1 - scale : -1;
     long remainder = unscaledValue;
-    for (int offset = start + length - 1; offset >= start; offset--) {
-      if (offset == pointOffset) {
-        buffer[offset] = '.';
-      } else {
-        buffer[offset] = (byte) ('0' + remainder % 10);
-        remainder /= 10;
-      }
+    int offset = start + digitCount;
+    for (; offset - start >= 2; remainder /= 100) {
+      int pairOffset = 2 * (int) (remainder % 100);
+      buffer[--offset] = DIGIT_PAIRS[pairOffset + 1];
+      buffer[--offset] = DIGIT_PAIRS[pairOffset];
+    }
+    if (offset > start) {
+      buffer[start] = (byte) ('0' + remainder);
+    }
+    if (scale > 0) {
+      int pointOffset = start + digitCount - scale;
+      System.arraycopy(buffer, pointOffset, buffer, pointOffset + 1, scale);
+      buffer[pointOffset] = '.';
     }
   }
 
