@@ -207,12 +207,7 @@ final class Dispatcher implements LoadShedder.Owner {
       onTimer(requests.getNextDueRequest(), nowNs);
     }
     if (nowNs >= nextPacingNs) {
-      lastPacingNs = nowNs;
-      nextPacingNs = Actor.NO_DEADLINE;
-      for (Set<Request> queue : List.copyOf(queues.values())) {
-        sendPacedBatch(queue, nowNs);
-      }
-      queues.values().removeIf(Set::isEmpty);
+      sendPacedBatches(nowNs);
     }
     long deadlineNs = Actor.NO_DEADLINE;
     if (!shedders.isEmpty()) {
@@ -446,6 +441,16 @@ final class Dispatcher implements LoadShedder.Owner {
       request.queue.remove(request);
       request.queue = null;
     }
+  }
+
+  /** In {@link #runTimers}, the first use of the lambda would deoptimize the whole event loop. */
+  private void sendPacedBatches(long nowNs) {
+    lastPacingNs = nowNs;
+    nextPacingNs = Actor.NO_DEADLINE;
+    for (Set<Request> queue : List.copyOf(queues.values())) {
+      sendPacedBatch(queue, nowNs);
+    }
+    queues.values().removeIf(Set::isEmpty);
   }
 
   private void sendPacedBatch(Set<Request> queue, long nowNs) {
