@@ -31,6 +31,11 @@ public final class EventThread implements AutoCloseable {
 
   private static final int CLOSE_TIMEOUT_SECONDS = 10;
 
+  static {
+    // Resolves the class. Otherwise a thread's first paced iteration deoptimizes its whole loop.
+    LockSupport.parkNanos(0);
+  }
+
   final ManualIoEventLoop loop;
   final DirectReaders directReaders;
   final FrameReader frameReader = new FrameReader();

@@ -183,12 +183,8 @@ final class CoordinatorServer implements Server, NodeShards {
     return context.createNodeInfo(this::findWaitReason, routes);
   }
 
-  /** Only a cluster with a busy venue has more load than uncompiled code can serve. */
   private void startIdleWarmUp() {
-    if (context.configStore.getConfig().venues().stream()
-        .anyMatch(venue -> venue.getVenueConfig().highLoad())) {
-      idleWarmUp.enable(GatewayWarmUp::warmUpGateway);
-    }
+    GatewayWarmUp.enableForHighLoad(idleWarmUp, context.configStore.getConfig());
     idleWarmUp.startIfEnabled(
         () -> {
           if (findServingError().isEmpty()) {

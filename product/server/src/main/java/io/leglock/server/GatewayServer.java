@@ -18,6 +18,9 @@ import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.control.ConfigStore;
 import io.leglock.runtime.http.HttpSettings;
 import io.leglock.runtime.http.NodeInfo;
+import io.leglock.runtime.warmup.IdleWarmUp;
+import io.leglock.runtime.warmup.SocketWarmUp;
+import io.leglock.server.warmup.GatewayWarmUp;
 import io.leglock.transport.ActorHost;
 import io.leglock.transport.HostSettings;
 import io.leglock.transport.Listener;
@@ -53,6 +56,7 @@ public final class GatewayServer implements Server {
   /** Null beside a node, which has the only binary port of its name. */
   private final @Nullable BinaryGateway binaryGateway;
 
+  private final IdleWarmUp idleWarmUp;
   private volatile boolean stopping;
 
   /** Starts polling the nodes for the config. */
@@ -66,6 +70,11 @@ public final class GatewayServer implements Server {
         context.addResource(new ActorHost(settings, new Metrics(), ServerRunner::haltProcess));
     feedHub = createFeedHub(context);
     binaryGateway = context.self.isGateway() ? startBinary(context, feedHub) : null;
+    idleWarmUp =
+        context.addResource(
+            new IdleWarmUp(
+                () -> SocketWarmUp.openForGateway(context.self.getIndex(), context.tls),
+                this::hasTraffic));
     nodeInfo = context.registerServer(this, Map.of());
     context
         .createConfigService(configHost, configHost)
@@ -80,8 +89,14 @@ public final class GatewayServer implements Server {
         Listener.openForGateway(
             new Endpoint(context.getBindHost(), context.self.port()),
             Objects.requireNonNull(server.binaryGateway).listHosts()));
+    GatewayWarmUp.enableForHighLoad(server.idleWarmUp, context.configStore.getConfig());
+    server.idleWarmUp.startIfEnabled(() -> true);
     server.openTextPorts(context.self.httpPort(), context.self.fixPort());
     return server;
+  }
+
+  private boolean hasTraffic() {
+    return stopping || (binaryGateway != null && !binaryGateway.isIdle());
   }
 
   /**
@@ -127,7 +142,8 @@ public final class GatewayServer implements Server {
       return Optional.of("the gateway is shutting down");
     }
     return findMembershipError()
-        .or(() -> context.configStore.findWaitReason().map(reason -> reason + "; " + TOKEN_HINT));
+        .or(() -> context.configStore.findWaitReason().map(reason -> reason + "; " + TOKEN_HINT))
+        .or(idleWarmUp::findWaitReason);
   }
 
   /** A gateway starts with its host's file, which may be older than the committed config. */

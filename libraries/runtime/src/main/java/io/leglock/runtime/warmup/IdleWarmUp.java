@@ -35,23 +35,31 @@ public final class IdleWarmUp implements AutoCloseable {
   private static final int SLOW_ROUNDS_PER_CHECK = 10;
   private static final long MAX_IDLE_COMPILATION_MS = 40;
 
-  private final Address self;
-  private final @Nullable TlsSettings tls;
+  /** Opens the throwaway sockets. */
+  public interface SocketFactory {
+    SocketWarmUp openSockets() throws IOException;
+  }
+
+  private final SocketFactory socketFactory;
   private final BooleanSupplier hasTraffic;
   private volatile @Nullable Runnable protocolRound;
   private volatile boolean isRunning;
   private volatile boolean isClosed;
   private long deadlineNs;
 
+  /** {@code self} is a venue or a node's first lane, and {@code tls} has its certificate. */
   public IdleWarmUp(Address self, @Nullable TlsSettings tls, BooleanSupplier hasTraffic) {
-    this.self = self;
-    this.tls = tls;
+    this(() -> SocketWarmUp.openForNode(self, tls), hasTraffic);
+  }
+
+  public IdleWarmUp(SocketFactory socketFactory, BooleanSupplier hasTraffic) {
+    this.socketFactory = socketFactory;
     this.hasTraffic = hasTraffic;
   }
 
   /**
-   * Turns the warm-up on. It alternates {@code protocolRound} with traffic on throwaway sockets, on
-   * another thread, for several seconds of CPU time. It is off by default, because light traffic
+   * Turns the warm-up on. It repeats {@code protocolRound} beside traffic on throwaway sockets, on
+   * other threads, for several seconds of CPU time. It is off by default, because light traffic
    * gains little; see journal/batch-venue.md.
    *
    * @param protocolRound must share no state with the real server
@@ -98,7 +106,7 @@ public final class IdleWarmUp implements AutoCloseable {
   private void runWarmUp(Runnable round) throws IOException, InterruptedException {
     long startNs = System.nanoTime();
     deadlineNs = startNs + TIMEOUT_NS;
-    try (SocketWarmUp sockets = new SocketWarmUp(self, tls)) {
+    try (SocketWarmUp sockets = socketFactory.openSockets()) {
       boolean isComplete =
           runRounds(round, sockets, MIN_ROUND_COUNT, /* intervalMs= */ 0)
               && awaitIdleCompiler(round, sockets);
@@ -132,11 +140,16 @@ public final class IdleWarmUp implements AutoCloseable {
   private boolean runRounds(Runnable round, SocketWarmUp sockets, int roundCount, long intervalMs)
       throws InterruptedException {
     for (int index = 0; index < roundCount; index++) {
-      long timeoutNs = deadlineNs - System.nanoTime();
-      if (isCancelled() || !sockets.runRound(ITERATIONS_PER_ROUND, timeoutNs)) {
+      if (isCancelled()) {
         return false;
       }
+      // The sockets' round mostly waits for the spacing of its writes.
+      sockets.startRound(ITERATIONS_PER_ROUND);
       round.run();
+      long timeoutNs = deadlineNs - System.nanoTime();
+      if (timeoutNs <= 0 || !sockets.awaitRound(timeoutNs)) {
+        return false;
+      }
       Thread.sleep(intervalMs);
     }
     return true;

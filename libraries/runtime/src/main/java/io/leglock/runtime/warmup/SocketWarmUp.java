@@ -11,36 +11,56 @@ import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.EncodedMessage;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageType;
+import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.Hello;
+import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.transport.ActorHost;
 import io.leglock.transport.HostSettings;
+import io.leglock.transport.Listener;
 import io.leglock.transport.TlsSettings;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the code of sockets, TLS and framing on a throwaway host that sends messages to itself. It
- * listens on a free loopback port, under a cluster ID that no real peer has.
+ * Runs the code of sockets, TLS and framing on throwaway hosts that exchange messages. They use a
+ * free loopback port, and a cluster ID that no real peer has.
  */
 public final class SocketWarmUp implements AutoCloseable {
   private static final String CLUSTER_ID = "warm-up";
   private static final int MESSAGES_PER_WRITE = 4;
 
   private final Semaphore finishedRounds = new Semaphore(0);
-  private final Address self;
-  private final ActorHost host;
-  private final Echo echo = new Echo();
+  private final ActorHost sender;
+  private final Address receiver;
+  private final Message message;
+  private final Runnable receiverCloser;
+  private int remainingCount;
 
-  /** {@code self} is a venue or a node's first lane, and {@code tls} has its certificate. */
-  public SocketWarmUp(Address self, @Nullable TlsSettings tls) throws IOException {
-    this.self = self;
+  private SocketWarmUp(
+      ActorHost sender, Address receiver, Message message, Runnable receiverCloser) {
+    this.sender = sender;
+    this.receiver = receiver;
+    this.message = message;
+    this.receiverCloser = receiverCloser;
+    sender.start(nowNs -> new MessageListener(message instanceof EncodedMessage, peer -> continueRound()));
+  }
+
+  /**
+   * Opens a host that sends to itself. {@code self} is a venue or a node's first lane, and {@code
+   * tls} has its certificate.
+   */
+  public static SocketWarmUp openForNode(Address self, @Nullable TlsSettings tls)
+      throws IOException {
     List<Endpoint> endpoints = Collections.nCopies(self.index() + 1, findFreeEndpoint());
     Topology topology =
         new Topology(
@@ -50,22 +70,72 @@ public final class SocketWarmUp implements AutoCloseable {
             endpoints,
             endpoints,
             List.of(new ShardPlacement(List.of(0), List.of(0))));
-    HostSettings settings =
-        HostSettings.forNode(CLUSTER_ID, self, topology).withTls(tls).withUnixSockets();
-    // After a failure the host sends nothing more, so the round times out.
-    host = new ActorHost(settings, new Metrics(), failure -> {});
-    host.start(nowNs -> echo);
+    Encoder body = new Encoder().write(new Resolved(0, 0, Verdict.COMMIT, 0));
+    return new SocketWarmUp(
+        createHost(HostSettings.forNode(CLUSTER_ID, self, topology), tls),
+        self,
+        new EncodedMessage().wrap(MessageType.RESOLVED, 0, body),
+        () -> {});
   }
 
-  /** Writes and reads {@code writeCount} times, and returns whether that ended in time. */
-  public boolean runRound(int writeCount, long timeoutNs) throws InterruptedException {
-    host.execute(() -> echo.startRound(writeCount));
+  /** Opens a client, and a gateway that rejects its requests. {@code tls} has its certificate. */
+  public static SocketWarmUp openForGateway(int gatewayIndex, @Nullable TlsSettings tls)
+      throws IOException {
+    List<Endpoint> seeds = List.of(findFreeEndpoint());
+    ActorHost gateway = createHost(HostSettings.forGateway(CLUSTER_ID, gatewayIndex, seeds), tls);
+    Message rejection = new Rejection(0, ErrorCode.UNAUTHENTICATED, CLUSTER_ID);
+    gateway.start(nowNs -> new MessageListener(/* acceptsEncodedMessages= */ false, peer -> gateway.send(peer, rejection)));
+    Listener listener;
+    try {
+      listener = Listener.openForGateway(seeds.get(0), List.of(gateway));
+    } catch (UncheckedIOException e) {
+      gateway.close();
+      throw e;
+    }
+    ActorHost client = createHost(HostSettings.forClient(seeds), tls);
+    return new SocketWarmUp(
+        client,
+        client.getSeedAddresses().get(0),
+        new Hello(0, CLUSTER_ID, 0),
+        () -> {
+          listener.close();
+          gateway.close();
+        });
+  }
+
+  /** Starts {@code writeCount} writes, each of which waits for the answers to the previous one. */
+  void startRound(int writeCount) {
+    sender.execute(
+        () -> {
+          remainingCount = writeCount * MESSAGES_PER_WRITE;
+          for (int index = 0; index < MESSAGES_PER_WRITE; index++) {
+            sender.send(receiver, message);
+          }
+        });
+  }
+
+  /** Returns whether the round ended in time. */
+  boolean awaitRound(long timeoutNs) throws InterruptedException {
     return finishedRounds.tryAcquire(timeoutNs, TimeUnit.NANOSECONDS);
   }
 
   @Override
   public void close() {
-    host.close();
+    sender.close();
+    receiverCloser.run();
+  }
+
+  private void continueRound() {
+    if (--remainingCount >= MESSAGES_PER_WRITE) {
+      sender.send(receiver, message);
+    } else if (remainingCount == 0) {
+      finishedRounds.release();
+    }
+  }
+
+  /** After a failure the host sends nothing more, so the round times out. */
+  private static ActorHost createHost(HostSettings settings, @Nullable TlsSettings tls) {
+    return new ActorHost(settings.withTls(tls).withUnixSockets(), new Metrics(), failure -> {});
   }
 
   private static Endpoint findFreeEndpoint() throws IOException {
@@ -75,35 +145,11 @@ public final class SocketWarmUp implements AutoCloseable {
     }
   }
 
-  /** Sends each message that it receives again, until the round ends. */
-  private final class Echo implements Actor {
-    private final Message firstMessage =
-        new EncodedMessage()
-            .wrap(
-                MessageType.RESOLVED,
-                0,
-                new Encoder().write(new Resolved(0, 0, Verdict.COMMIT, 0)));
-    private int remainingCount;
-
-    void startRound(int writeCount) {
-      remainingCount = writeCount * MESSAGES_PER_WRITE;
-      for (int index = 0; index < MESSAGES_PER_WRITE; index++) {
-        host.send(self, firstMessage);
-      }
-    }
-
+  /** Passes the sender of each message to {@code handler}. */
+  private record MessageListener(boolean acceptsEncodedMessages, Consumer<Address> handler) implements Actor {
     @Override
-    public boolean acceptsEncodedMessages() {
-      return true;
-    }
-
-    @Override
-    public void onMessage(Address sender, Message message, long nowNs) {
-      if (--remainingCount >= MESSAGES_PER_WRITE) {
-        host.send(self, message);
-      } else if (remainingCount == 0) {
-        finishedRounds.release();
-      }
+    public void onMessage(Address peer, Message received, long nowNs) {
+      handler.accept(peer);
     }
 
     @Override

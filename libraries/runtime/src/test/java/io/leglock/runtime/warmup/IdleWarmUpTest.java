@@ -3,6 +3,7 @@ package io.leglock.runtime.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.protocol.actor.Address;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -35,6 +36,17 @@ class IdleWarmUpTest {
 
     awaitEnd();
     assertThat(roundCount).hasValue(3);
+  }
+
+  @Test
+  void aGatewayAnswersEachRoundOfItsClient() throws Exception {
+    try (SocketWarmUp sockets = SocketWarmUp.openForGateway(/* gatewayIndex= */ 1, null)) {
+      for (int round = 0; round < 2; round++) {
+        sockets.startRound(/* writeCount= */ 10);
+
+        assertThat(sockets.awaitRound(TimeUnit.SECONDS.toNanos(25))).isTrue();
+      }
+    }
   }
 
   @Test

@@ -71,12 +71,16 @@ public final class BinaryGateway {
   /** Waits, for at most a second after {@link #beginShutdown}, until the clients have moved. */
   public void awaitDrain() {
     while (connectionCount.get() > 0 && System.nanoTime() - shutdownStartNs < MAX_DRAIN_NS) {
-      if (System.nanoTime() - shutdownStartNs >= MIN_DRAIN_NS
-          && threads.stream().allMatch(thread -> thread.actor().isIdle())) {
+      if (System.nanoTime() - shutdownStartNs >= MIN_DRAIN_NS && isIdle()) {
         return;
       }
       LockSupport.parkNanos(DRAIN_POLL_INTERVAL_NS);
     }
+  }
+
+  /** Returns whether no request was open at a recent time. */
+  public boolean isIdle() {
+    return threads.stream().allMatch(thread -> thread.actor().isIdle());
   }
 
   private void runOnActors(Consumer<GatewayActor> action) {

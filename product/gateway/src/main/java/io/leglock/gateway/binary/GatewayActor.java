@@ -57,7 +57,7 @@ public final class GatewayActor implements Actor {
   private boolean hasNewConfiguration = true;
   private long lastReachableNs;
   private long nextHealthCheckNs;
-  private volatile boolean isIdle;
+  private volatile boolean isIdle = true;
 
   /** {@code topologyListener} receives each topology before a message is sent to its nodes. */
   public GatewayActor(

@@ -22,6 +22,8 @@ import io.leglock.protocol.feed.FeedFilter;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.metrics.Metrics;
+import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.warmup.IdleWarmUp;
 import io.leglock.runtime.warmup.MemoryCluster;
 import java.util.List;
 import java.util.Random;
@@ -57,6 +59,13 @@ public final class GatewayWarmUp implements FeedListener {
   /** Returns whether most groups got an outcome, both as a reply and in the stream. */
   public static boolean warmUpGateway() {
     return new GatewayWarmUp().runGroups();
+  }
+
+  /** Only a cluster with a busy venue has more load than uncompiled code can serve. */
+  public static void enableForHighLoad(IdleWarmUp warmUp, ClusterConfig config) {
+    if (config.venues().stream().anyMatch(venue -> venue.getVenueConfig().highLoad())) {
+      warmUp.enable(GatewayWarmUp::warmUpGateway);
+    }
   }
 
   private boolean runGroups() {
