@@ -4,9 +4,9 @@ import io.leglock.protocol.codec.Decoder;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Spaces the small writes of one connection by its measured round trip. A queue in the
- * network or at the peer lengthens the round trip, and so lowers the packet rate that causes it.
- * See journal/write-pacing.md.
+ * Spaces the small writes of one connection by its measured round trip. A queue in the network or
+ * at the peer lengthens the round trip, and so lowers the packet rate that causes it. See
+ * journal/write-pacing.md.
  *
  * <p>PING and PONG frames only join writes of messages, so measuring sends no packet of its own.
  */

@@ -88,6 +88,12 @@ final class FeedTail implements OutcomeOutbox.SyncObserver {
     } else if (lane.getNowNs() < nextConfirmationNs) {
       return nextConfirmationNs;
     }
+    startConfirmations(leader);
+    return Actor.NO_DEADLINE;
+  }
+
+  /** In {@link #confirmQueries}, the first use of the lambda would deoptimize the shard's poll. */
+  private void startConfirmations(@Nullable ShardLeader leader) {
     nextConfirmationNs = lane.getNowNs() + CONFIRMATION_INTERVAL_NS;
     while (!unconfirmedQueries.isEmpty()) {
       UnconfirmedQuery next = unconfirmedQueries.remove();
@@ -98,7 +104,6 @@ final class FeedTail implements OutcomeOutbox.SyncObserver {
             next.requester(), () -> onConfirmedQuery(leader, next.requester(), next.query()));
       }
     }
-    return Actor.NO_DEADLINE;
   }
 
   private void onConfirmedQuery(ShardLeader leader, Requester requester, FeedTailQuery query) {

@@ -52,7 +52,8 @@ public final class SocketWarmUp implements AutoCloseable {
     this.receiver = receiver;
     this.message = message;
     this.receiverCloser = receiverCloser;
-    sender.start(nowNs -> new MessageListener(message instanceof EncodedMessage, peer -> continueRound()));
+    sender.start(
+        nowNs -> new MessageListener(message instanceof EncodedMessage, peer -> continueRound()));
   }
 
   /**
@@ -84,7 +85,10 @@ public final class SocketWarmUp implements AutoCloseable {
     List<Endpoint> seeds = List.of(findFreeEndpoint());
     ActorHost gateway = createHost(HostSettings.forGateway(CLUSTER_ID, gatewayIndex, seeds), tls);
     Message rejection = new Rejection(0, ErrorCode.UNAUTHENTICATED, CLUSTER_ID);
-    gateway.start(nowNs -> new MessageListener(/* acceptsEncodedMessages= */ false, peer -> gateway.send(peer, rejection)));
+    gateway.start(
+        nowNs ->
+            new MessageListener(
+                /* acceptsEncodedMessages= */ false, peer -> gateway.send(peer, rejection)));
     Listener listener;
     try {
       listener = Listener.openForGateway(seeds.get(0), List.of(gateway));
@@ -146,7 +150,8 @@ public final class SocketWarmUp implements AutoCloseable {
   }
 
   /** Passes the sender of each message to {@code handler}. */
-  private record MessageListener(boolean acceptsEncodedMessages, Consumer<Address> handler) implements Actor {
+  private record MessageListener(boolean acceptsEncodedMessages, Consumer<Address> handler)
+      implements Actor {
     @Override
     public void onMessage(Address peer, Message received, long nowNs) {
       handler.accept(peer);

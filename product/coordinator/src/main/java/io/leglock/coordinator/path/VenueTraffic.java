@@ -39,10 +39,15 @@ final class VenueTraffic {
       }
     }
     if (++sampleCount == MAX_SAMPLE_COUNT) {
-      sampleCount /= 2;
-      Map<Integer, Integer> halves = new HashMap<>();
-      countsByVenue.forEach((venue, count) -> halves.put(venue, count / 2));
-      halves.forEach(countsByVenue::put);
+      halveCounts();
     }
+  }
+
+  /** In {@link #addSample}, the first allocation would deoptimize the path of a submission. */
+  private void halveCounts() {
+    sampleCount /= 2;
+    Map<Integer, Integer> halves = new HashMap<>();
+    countsByVenue.forEach((venue, count) -> halves.put(venue, count / 2));
+    halves.forEach(countsByVenue::put);
   }
 }
