@@ -106,7 +106,7 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     router = new Router(this, settings, timeouts, thread, metrics);
     actor = router.actor;
     if (ownsThread && settings.role() == LinkRole.GATEWAY && !settings.clusterId().isEmpty()) {
-      setReadInterval(ReadPacer.CLIENT_INTERVAL_NS);
+      thread.readPacer.setInterval(ReadPacer.CLIENT_INTERVAL_NS);
     }
   }
 
@@ -133,13 +133,9 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     batchEndTask = task;
   }
 
-  /**
-   * Has the thread read at most once in {@code intervalNs} while it has thousands of reads a
-   * second. That saves CPU time and delays input and timers, so it is on only for the threads of
-   * traders' connections; see journal/small-writes.md. Call it before {@link #start}.
-   */
-  public void setReadInterval(long intervalNs) {
-    thread.readPacer.setInterval(intervalNs);
+  /** Sends small writes without spacing, for a warm-up. Call it before {@link #start}. */
+  public void disableWriteSpacing() {
+    router.stopPacing();
   }
 
   /** Returns a host with the same identity and no listener, whose thread has {@code name}. */

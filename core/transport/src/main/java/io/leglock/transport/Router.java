@@ -71,7 +71,7 @@ final class Router {
   private long nextTickNs;
   private long nextPacedDialNs;
   private int lastClientIndex;
-  private boolean isClosing;
+  private boolean isPacingStopped;
   private List<Peer> standbyPeers = List.of();
   private int nextStandbyIndex;
 
@@ -154,7 +154,7 @@ final class Router {
       Peer peer = peersWithOutput.remove();
       Connection connection = peer.getActiveConnection();
       if (connection != null && peer.output.getByteCount() > 0) {
-        long dueNs = isPaced(peer) && !isClosing ? connection.pacer.getNextWriteNs() : 0;
+        long dueNs = isPaced(peer) && !isPacingStopped ? connection.pacer.getNextWriteNs() : 0;
         if (nowNs >= dueNs) {
           connection.writeMessages(peer.output);
         } else {
@@ -191,9 +191,9 @@ final class Router {
         : peer.getNextDialNs();
   }
 
-  /** Makes the next flush write all output. */
+  /** Makes every later flush write all output. */
   void stopPacing() {
-    isClosing = true;
+    isPacingStopped = true;
   }
 
   void setStandbyPeers(List<Address> addresses) {

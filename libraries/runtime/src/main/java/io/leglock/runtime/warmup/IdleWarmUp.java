@@ -143,7 +143,6 @@ public final class IdleWarmUp implements AutoCloseable {
       if (isCancelled()) {
         return false;
       }
-      // The sockets' round mostly waits for the spacing of its writes.
       sockets.startRound(ITERATIONS_PER_ROUND);
       round.run();
       long timeoutNs = deadlineNs - System.nanoTime();

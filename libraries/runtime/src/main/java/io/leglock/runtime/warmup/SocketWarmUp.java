@@ -139,7 +139,10 @@ public final class SocketWarmUp implements AutoCloseable {
 
   /** After a failure the host sends nothing more, so the round times out. */
   private static ActorHost createHost(HostSettings settings, @Nullable TlsSettings tls) {
-    return new ActorHost(settings.withTls(tls).withUnixSockets(), new Metrics(), failure -> {});
+    ActorHost host =
+        new ActorHost(settings.withTls(tls).withUnixSockets(), new Metrics(), failure -> {});
+    host.disableWriteSpacing();
+    return host;
   }
 
   private static Endpoint findFreeEndpoint() throws IOException {
