@@ -89,7 +89,12 @@ final class ReportJson {
       json.set("availability", JsonDocument.MAPPER.valueToTree(availability));
     }
     if (objectives != null) {
-      objectives.listMisses(availability).forEach(json.putArray("missedObjectives")::add);
+      ArrayNode misses = json.putArray("missedObjectives");
+      objectives.listMisses(availability).forEach(misses::add);
+      // Earlier faults can delay one until no load is left to measure its effect.
+      settings.faults().stream()
+          .filter(fault -> fault.startMicros() >= settings.measuredEndMicros())
+          .forEach(fault -> misses.add(fault.detail() + " started after the measured period"));
     }
     json.putObject("audited")
         .put("groups", result.getCount(Count.GROUPS))

@@ -293,6 +293,20 @@ class ReportTest {
   }
 
   @Test
+  void missesTheObjectivesIfAFaultStartsAfterTheLoad() throws IOException {
+    addCommit("only group", 0, 50, 60, 70);
+
+    Report report =
+        auditRun(
+            new Objectives(0, 10_000, 10_000),
+            List.of(createFault(Fault.Kind.KILL, "C0", 2_000, 2_100)));
+
+    assertThat(report.formatVerdict())
+        .startsWith("MISSED")
+        .endsWith("started after the measured period");
+  }
+
+  @Test
   void missesTheObjectivesIfOneShardNeverResumes() throws IOException {
     assertThat(createOutageReport(2_000, new Objectives(0, 10_000, 10_000)).formatVerdict())
         .endsWith("trading did not resume after the outage at 1000 ms");
