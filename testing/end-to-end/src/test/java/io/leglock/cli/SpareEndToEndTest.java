@@ -34,6 +34,8 @@ class SpareEndToEndTest {
           CliCluster.TIMEOUT,
           () -> listSpares(cluster).equals(List.of("C0")) ? null : "C0 is not replaced");
       assertThat(operator.runCommand("cluster status --wait")).containsPattern("C0 +DOWN .* spare");
+      // It waits for healthy shards, and the operator's file still has the earlier placement.
+      operator.runCommand("cluster restart");
       assertThat(cluster.runCommand("cluster history")).contains("(spare)");
 
       // The shards now need C3, and it has the earlier outcome.
