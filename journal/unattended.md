@@ -1,0 +1,75 @@
+# Running unattended
+
+## Problem
+
+Spares, the stop record, venue schedules, the cold start with a dead venue and the rolling upgrade each had a test, at a low rate and alone.
+`scenarios/unattended.yaml` runs them together. The question for separate machines was whether they hold at peak when a starting JVM takes no core from the other processes.
+
+## How the run measures it
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| A pause | The time between two commits of a shard, from the clients' histories, in a bitmap of 10 ms | `failoverMs`: it ends at the first commit after a fault, and misses a stall during a handover or a copy. |
+| The outage | From the loss of every shard's quorum, by the fault record, until each shard's first commit. Later losses count against the commit ratio. | Until `/ready`: a node can be ready and commit nothing. |
+| Closing by schedule | Trading hours with seconds, committed during the warm-up | Whole minutes: a short run would wait for the wall clock. `venue close` is a command. |
+| The audit after a takeover | The final placement, and one `DISK_LOSS` of the dead node and its spare | The first placement: with C0 dead, C1's reboot is no quorum, and every group then breaks P5. A placement for each interval would touch four rules for one swap. |
+| Faults that a slow machine delays | They wait in order, and one that starts after the load misses the objectives | An order by chance: the power loss could overtake the upgrade. |
+
+## What it found
+
+- **`finalize-upgrade` refused after a takeover**, since the dead node is a spare that does not answer. It needed `node drain`. A spare that is down is now
+  ignored. If it returns with the earlier release, it exits when it fetches the config. This case was read, not run.
+- **`cluster restart` waited for the old placement** in a directory that no node updates. It now shares the rule of `cluster status`.
+- **A rolling restart outran the leaderships.** A node is ready 4 s after its stop, but leads again only after its warm-up. In a run at 20,000 groups/s, only two shards
+  returned during six restarts of nodes. So each stop gave shards to uncompiled code, or all to one node. The restart now waits, for at most 45 s.
+
+| Three nodes restart in turn; 12,000 groups/s for 85 s on 8 cores; one run each | Lost groups | Refused | Worst p99 of 100 ms |
+|---|---|---|---|
+| Without the wait | 6,786 | 199 | 1,087 ms |
+| With it. The third restart then fell after the load. | 4,845 | 0 | 787 ms |
+
+The two rows do not show a gain for each restart: they have three and two, and both losses are mostly the compilers' use of shared cores. The wait stays for
+what it excludes, a node that leads every shard at peak. No run at peak was made without it.
+
+## Runs
+
+| Run | Commit ratio | Longest pause | Resumed after | Audit |
+|---|---|---|---|---|
+| Small, 300 groups/s, load average 40 on 16 cores | 85.5% | 0.89 s | 7.3 s | Passed |
+| Small, 20,000 groups/s, TTL 1 s, load average 60 | 42.4% | 37.8 s | Not within the load | Passed |
+| Small, 20,000 groups/s, 8 cores for all 13 processes | 59.4% | 4.2 s | 7.4 s | Passed |
+| Small, 2,000 groups/s, the same 8 cores | 98.3% | 0.30 s | 5.4 s | Passed |
+| Small, 300 groups/s, TTL 3 s, seven loopback hosts, load average 80 | 98.3% | 1.4 s | The power loss fell after the load | 7 `LATE_LOCK`: the dead venue's JVM took 18 s to start, and 10 s are excused |
+| **Peak, 3,000 clients, 26 machines**, at 46f16551, with a downgrade | **62.3%** | **0.61 s** | **6.5 s** | Passed, 56 million groups |
+
+The last four upgraded to the patched next release. At 2,000 groups/s, no handover or gateway stop caused a `LEADER_CHANGED` or a refusal: the
+losses were leases that expired while a JVM started. At 20,000, the 8 cores were saturated from the first restart on.
+
+**The commit ratio is missed at peak, and mostly not by the events.** Each host lost about a core to steal, and the cluster was overloaded before the first fault.
+
+| Period at peak | Committed, of the offered load |
+|---|---|
+| Before the first fault | 60% |
+| Two nodes of three | 41% |
+| Thirteen restarted venues reopen, still on two nodes | 34% |
+| The spare takes over | 38% |
+| No event | 73% |
+| The reboot, and its warm-up | 68% |
+| Five restarts of nodes | 51% |
+| No event | 73% |
+| Restarts of gateways | 76% |
+
+Every shard had committed 6.5 s after the nodes' start, but under 7% of the load did so for 4 s more, and half only after 14 s. Three nodes with uncompiled code
+meet the whole load at once. That alone is over 1% of a run of 360 s. The other obstacle is that two nodes must carry the peak for the 60 s of the spare timeout.
+
+## As a new operator
+
+| Case | Result |
+|---|---|
+| Five replicas on six nodes in three zones. One zone is killed, and a third node reboots. | Three shards stop for its downtime only. |
+| The same, and then a node crashes | Three shards wait. The status prints the one command, `cluster resume --without C0,C1`, which ends it. |
+| `cluster renew`, a rolling upgrade of six nodes and a gateway, and the finalization, at 100 groups/s with a TTL of 3 s | No group is refused or aborted. Nodes, gateways and venues serve the new certificates within 3 s. |
+| A venue of the earlier release restarts after the finalization, from its own directory | It trades. |
+| Two releases in one `lib`; a damaged log on its own mount; `noexec` temporary files | Refused with the JARs' names; quarantined inside the mount; logged |
+| No free inode | The status reports it. The node still exits when it must create a file. |
+| A host name gets a new address | All groups commit 15 s later, with a TTL of 2 s. With 50 ms and a load average of 70, half of the leases expired. |
