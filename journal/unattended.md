@@ -20,7 +20,7 @@ Spares, the stop record, venue schedules, the cold start with a dead venue and t
 - **`finalize-upgrade` refused after a takeover**, since the dead node is a spare that does not answer. It needed `node drain`. A spare that is down is now
   ignored. If it returns with the earlier release, it exits when it fetches the config. This case was read, not run.
 - **`cluster restart` waited for the old placement** in a directory that no node updates. It now shares the rule of `cluster status`.
-- **A rolling restart outran the leaderships.** A node is ready 4 s after its stop, but leads again only after its warm-up. In a run at 20,000 groups/s, only two shards
+- **A rolling restart outran the leaderships.** A node is ready 4 s after its stop, but leads again only after its warm-up. In an overloaded run at 20,000 groups/s, only two shards
   returned during six restarts of nodes. So each stop gave shards to uncompiled code, or all to one node. The restart now waits, for at most 45 s.
 
 | Three nodes restart in turn; 12,000 groups/s for 85 s on 8 cores; one run each | Lost groups | Refused | Worst p99 of 100 ms |
@@ -68,7 +68,7 @@ meet the whole load at once. That alone is over 1% of a run of 360 s. The other 
 |---|---|
 | Five replicas on six nodes in three zones. One zone is killed, and a third node reboots. | Three shards stop for its downtime only. |
 | The same, and then a node crashes | Three shards wait. The status prints the one command, `cluster resume --without C0,C1`, which ends it. |
-| `cluster renew`, a rolling upgrade of six nodes and a gateway, and the finalization, at 100 groups/s with a TTL of 3 s | No group is refused or aborted. Nodes, gateways and venues serve the new certificates within 3 s. |
+| `cluster renew`, a rolling upgrade of six nodes and a gateway, and the finalization, at 100 groups/s with a TTL of 3 s | No group is refused. One of 17,122 aborted, in a run that also restarted a venue. Nodes, gateways and venues serve the new certificates within 3 s. |
 | A venue of the earlier release restarts after the finalization, from its own directory | It trades. |
 | Two releases in one `lib`; a damaged log on its own mount; `noexec` temporary files | Refused with the JARs' names; quarantined inside the mount; logged |
 | No free inode | The status reports it. The node still exits when it must create a file. |
