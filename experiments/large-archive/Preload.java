@@ -124,7 +124,7 @@ public final class Preload {
   private byte[] fillArchive(ShardArchive archive, int shard) throws InterruptedException {
     ShardState state = new ShardState(archive, 1_024, new Metrics());
     SplittableRandom random = new SplittableRandom(-1L - shard);
-    GroupSampler sampler = new GroupSampler(workload, venueCount - FIRST_VENUE, random);
+    GroupSampler sampler = new GroupSampler(workload, FIRST_VENUE < venueCount ? venueCount - FIRST_VENUE : venueCount, random);
     for (long sequence = 0; sequence < shardGroupCount; ) {
       List<Command> commands = new ArrayList<>();
       for (long end = Math.min(shardGroupCount, sequence + BATCH_GROUP_COUNT); sequence < end; sequence++) {
