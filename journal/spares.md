@@ -25,6 +25,6 @@ leader included, and every move is finished after 65 s.
 
 ## Limits
 
-A spare votes only once it has the whole archive, so the time grows with the retained outcomes. Two nodes that die within one
+A spare first voted only once it had the whole archive; [that wait is gone](archive-copy.md). Two nodes that die within one
 timeout need an operator. `cluster status` had judged the shards by the operator's own `cluster.yaml`, which no command updates
 for a replacement. With spares it now fetches a later revision.

@@ -338,7 +338,9 @@ final class FileArchive implements OutcomeArchive {
   @Override
   public boolean isBacklogged() {
     store.throwIfFailed();
-    return getAppender().isBacklogged() || index.isBacklogged() || !store.hasSpaceFor(0);
+    return (appender != null && appender.isBacklogged())
+        || index.isBacklogged()
+        || !store.hasSpaceFor(0);
   }
 
   /** Waits until every appended group is synced. */

@@ -83,7 +83,9 @@ class ArchiveGapTest {
     Files.delete(initial.getRoot().resolve("archive/shard-0.index/" + SKIPPED_COUNT + ".gap"));
 
     try (ArchiveStore store = openStore(initial)) {
-      assertThat(store.openPartition(0, TradeDates.NONE).tryFinishOpening()).isFalse();
+      OutcomeArchive archive = store.openPartition(0, TradeDates.NONE);
+      assertThat(archive.tryFinishOpening()).isFalse();
+      assertThat(archive.isBacklogged()).isFalse();
     }
     finishCopy(initial);
   }
