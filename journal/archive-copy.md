@@ -60,4 +60,12 @@ a page fault on an evicted filter.
 ## Start time and heap
 
 A start read all summaries to verify each run's checksum: 8.4 GB for a day at peak. Version 4 has a checksum of the footer alone, since each line has its own.
-START_RESULTS
+
+`experiments/large-archive/start`, one node with 6 shards and a cold cache, at a load of about 65:
+
+| Outcomes | Listens after, s | Live heap, MiB |
+|---|---|---|
+| 2 million | 2.5, 2.4, 2.3 | 15 to 16 |
+| 60 million | 3.3, 3.9, 3.6 | 17 |
+
+A start still reads up to 1 MiB of each run, and the run count grows with the logarithm of the size. The earlier build was not timed.
