@@ -1,8 +1,7 @@
 """Times the start of one venue on an empty disk, under load, in a cluster from `preload ... --tls`.
 
-It prints when the venue takes locks and when its ledger is complete, and then audits the run and reconciles the ledgers.
-The audit's statistics cover the time from the first of those moments to the second, or 10 s if that is longer.
-It exits with 1 if either check fails. The cluster can be used again. See journal/backfill.md.
+It prints the load's rates, when the venue takes locks and when its ledger is complete. It exits with the code of `reconcile`,
+since `check` has no history of the preloaded groups; backfill.yaml is audited. See journal/backfill.md.
 """
 
 from __future__ import annotations
@@ -49,9 +48,11 @@ class Cluster:
     def is_ready(self, venue: str) -> bool:
         return self.request_text(venue, "/ready") is not None
 
-    def has_complete_ledger(self, venue: str) -> bool:
+    def count_remaining_groups(self, venue: str) -> int | None:
         metrics = self.request_text(venue, "/metrics") if self.is_ready(venue) else None
-        return metrics is not None and not re.search(r"^leglock_backfill_remaining_groups\S* [1-9]", metrics, re.MULTILINE)
+        if metrics is None:
+            return None
+        return sum(map(int, re.findall(r"^leglock_backfill_remaining_groups\S* (\d+)", metrics, re.MULTILINE)))
 
     def kill_process(self, name: str) -> None:
         pid = int((self.directory / "run" / f"{name}.pid").read_text().split()[0])
@@ -59,11 +60,7 @@ class Cluster:
         wait_until(lambda: not Path(f"/proc/{pid}/fd/0").exists())
 
     def erase_disk(self, venue: str) -> None:
-        """Keeps the ledger where `check` looks for those of replaced disks."""
-        data_directory = self.directory / "data" / venue
-        disk_count = len(list(data_directory.parent.glob(f"{venue}.replaced-ledger-*")))
-        (data_directory / "ledger").rename(f"{data_directory}.replaced-ledger-{disk_count + 1}")
-        shutil.rmtree(data_directory)
+        shutil.rmtree(self.directory / "data" / venue)
 
     def start_venue(self, venue: str) -> float:
         """Returns the time at which the venue took locks."""
@@ -99,9 +96,11 @@ def interrupt_backfill(cluster: Cluster, venue: str) -> None:
     cluster.start_command("cluster", "up", "--only", "C0").wait()
 
 
-def run_test(options: argparse.Namespace, cluster: Cluster, history: str) -> tuple[float, float]:
-    cluster.start_command("cluster", "up").wait()
-    wait_until(lambda: all(map(cluster.has_complete_ledger, cluster.port_by_venue)))
+def run_test(options: argparse.Namespace, cluster: Cluster, history: str) -> None:
+    if cluster.start_command("cluster", "up").wait() != 0:
+        sys.exit("cluster up failed")
+    if not options.no_wait:
+        wait_until(lambda: all(cluster.count_remaining_groups(venue) == 0 for venue in cluster.port_by_venue))
     start_time = int(time.time()) + 15
     load = cluster.start_command(
         "load", str(Path(__file__).resolve().parents[2] / "scenarios/peak.yaml"), "--history", history,
@@ -109,14 +108,14 @@ def run_test(options: argparse.Namespace, cluster: Cluster, history: str) -> tup
         "--set", f"warmUpSeconds={WARM_UP_S}", "--set", f"cluster.venueCount={len(cluster.port_by_venue)}")
     time.sleep(start_time + FAULT_AFTER_S - time.time())
     cluster.kill_process(options.venue)
-    cluster.erase_disk(options.venue)
+    if not options.keep_disk:
+        cluster.erase_disk(options.venue)
     ready_time = cluster.start_venue(options.venue)
     if options.interrupt:
         interrupt_backfill(cluster, options.venue)
-    complete_time = wait_until(lambda: cluster.has_complete_ledger(options.venue))
-    print(f"the ledger is complete {complete_time - ready_time:.1f} s after that", flush=True)
-    load.wait()
-    return ready_time, max(complete_time, ready_time + 10)
+    end_time = wait_until(lambda: cluster.count_remaining_groups(options.venue) == 0 or (options.no_wait and load.poll() is not None))
+    print(f"{cluster.count_remaining_groups(options.venue)} groups remain {end_time - ready_time:.1f} s after that", flush=True)
+    print("the load exits with", load.wait(), flush=True)
 
 
 def main() -> int:
@@ -127,22 +126,16 @@ def main() -> int:
     parser.add_argument("--rate", type=int, default=10_000)
     parser.add_argument("--duration", type=int, default=45, help="seconds of load after the warm-up")
     parser.add_argument("--interrupt", action="store_true", help=interrupt_backfill.__doc__)
-    parser.add_argument("--no-checks", action="store_true", help="skip the audit and reconcile, which read every ledger")
+    parser.add_argument("--no-wait", action="store_true", help="stop when the load ends, even during a backfill, and skip reconcile")
+    parser.add_argument("--keep-disk", action="store_true", help="restart on the intact disk, for comparison")
     options = parser.parse_args()
     cluster = Cluster(options.launcher, options.directory.resolve())
     with tempfile.TemporaryDirectory() as history:
         try:
-            start_time, end_time = run_test(options, cluster, history)
-            exit_code = 0 if options.no_checks else cluster.start_command("reconcile", output=None).wait()
+            run_test(options, cluster, history)
+            return 0 if options.no_wait else cluster.start_command("reconcile", output=None).wait()
         finally:
             cluster.start_command("cluster", "down").wait()
-        if not options.no_checks:
-            exit_code |= cluster.start_command(
-                "check", "--history", history, "--measured-start-micros", str(int(start_time * 1e6)),
-                "--measured-end-micros", str(int(end_time * 1e6)), output=None).wait()
-    for ledger in cluster.directory.glob("data/*.replaced-ledger-*"):
-        shutil.rmtree(ledger)
-    return min(exit_code, 1)
 
 
 if __name__ == "__main__":

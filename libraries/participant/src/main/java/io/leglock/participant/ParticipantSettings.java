@@ -7,7 +7,8 @@ import io.leglock.protocol.message.session.ReplayRequest;
  *
  * @param maxOpenLocks the lock count at which the venue refuses RESERVE
  * @param segmentBytes the ledger bytes between checkpoints, which bound what a restart reads
- * @param pageGroupCount the most groups that a shard scans for one page of a replay
+ * @param pageGroupCount the most groups that a shard scans for the first page of a replay or a
+ *     backfill
  * @param minReplayPageCount the pages that a replay applies before its rest can become a backfill.
  *     Those normally end the restored locks, and show a ledger from an abandoned history.
  */

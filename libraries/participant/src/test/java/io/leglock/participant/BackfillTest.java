@@ -113,6 +113,39 @@ class BackfillTest extends GroupScript {
   }
 
   @Test
+  void restoresAGroupThatWasPendingOnTheOldDisk() {
+    archive.remove(Long.valueOf(5));
+    venue.restart(new MemoryLog());
+    while (!venue.participant.isAccepting(0)) {
+      answerRequest();
+    }
+    sendWatermark(List.of(5L));
+    archive.addAll(LongStream.range(GROUP_COUNT, 2 * GROUP_COUNT).boxed().toList());
+    archive.add(5L);
+    nextSequence = 2 * GROUP_COUNT;
+
+    openGap(venue.log.crash());
+    assertThat(venue.readEvents(5)).isEmpty();
+    fillGaps();
+    assertThat(venue.readEvents(5)).containsExactly(LockEvent.EXECUTED);
+  }
+
+  @Test
+  void spacesItsRequestsUnlessARestoredLockWaitsForThem() {
+    venue.requestVote(30, 0, 1);
+    openGap(venue.log.crash());
+    venue.advanceMs(2);
+    for (int count = 0; count < 10; count++) {
+      venue.deliver(LEADER, createPage(venue.lastReplayRequest));
+    }
+    // No time has passed since position 14.
+    assertThat(venue.liquidity.heldCount).isZero();
+    assertThat(venue.lastReplayRequest.position()).isEqualTo(28);
+    venue.advanceMs(2);
+    assertThat(venue.lastReplayRequest.position()).isEqualTo(35);
+  }
+
+  @Test
   void losesAPageTogetherWithItsPosition() {
     archive.addAll(LongStream.range(GROUP_COUNT, 20_000).boxed().toList());
     nextSequence = archive.size();
@@ -275,7 +308,7 @@ class BackfillTest extends GroupScript {
     if (start < 0) {
       start = selected.isEmpty() ? archive.size() : archive.indexOf(selected.get(0));
     }
-    int end = Math.min(archive.size(), start + request.maxScannedCount());
+    int end = Math.min(archive.size(), start + venue.settings.pageGroupCount());
     List<Execution> executions =
         archive.subList(start, end).stream()
             .filter(Set.copyOf(selected)::contains)

@@ -31,7 +31,7 @@ public final class PageRequester {
 
   /** Makes the request for {@code position} due. {@code sender} has just answered for the shard. */
   public void advanceTo(long position, Address sender) {
-    request = request.withPosition(position);
+    request = request.advanceTo(position);
     route = sender;
     nextRequestNs = 0;
   }

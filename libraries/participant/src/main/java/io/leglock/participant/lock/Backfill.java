@@ -18,19 +18,23 @@ final class Backfill {
   private final int shard;
   private final ShardLink link;
   private final FinishedGroups finishedGroups;
+  private final OpenLocks openLocks;
   private final long incarnation;
   private final int pageGroupCount;
   private @Nullable PageRequester requester;
+  private boolean hasWaitingLock;
 
   Backfill(
       int shard,
       ShardLink link,
       FinishedGroups finishedGroups,
+      OpenLocks openLocks,
       long incarnation,
       int pageGroupCount) {
     this.shard = shard;
     this.link = link;
     this.finishedGroups = finishedGroups;
+    this.openLocks = openLocks;
     this.incarnation = incarnation;
     this.pageGroupCount = pageGroupCount;
   }
@@ -46,6 +50,14 @@ final class Backfill {
     } else if (requester != null) {
       requester.advanceTo(gap.position(), sender);
     }
+    hasWaitingLock =
+        openLocks.listLocksBelow(gap.endSequence()).stream()
+            .anyMatch(lock -> finishedGroups.isPassed(lock.sequence));
+  }
+
+  /** Returns whether the last page left a restored lock that only a later one can end. */
+  boolean hasWaitingLock() {
+    return hasWaitingLock;
   }
 
   long getDeadlineNs() {

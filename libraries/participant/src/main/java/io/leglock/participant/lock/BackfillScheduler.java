@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Spaces the requests of all shards' backfills. The thread that votes also applies their pages, so
- * a burst of pages would make votes late.
+ * a burst of pages would make votes late. A page that may end a restored lock does not wait.
  */
 public final class BackfillScheduler {
   private static final long MIN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -36,7 +36,7 @@ public final class BackfillScheduler {
     remainingGroups = metrics.getGauge("backfill_remaining_groups");
   }
 
-  /** Sends at most one request, and returns the next deadline. */
+  /** Sends the requests that are due, and returns the next deadline. */
   public long poll(long nowNs) {
     if (isComplete) {
       return Actor.NO_DEADLINE;
@@ -52,14 +52,19 @@ public final class BackfillScheduler {
         remainingCount += gap.getRemainingCount();
       }
       if (shard.replay.isComplete()) {
-        deadlineNs = Math.min(deadlineNs, shard.backfill.getDeadlineNs());
+        long earliestNs = nextRequestNs;
+        if (shard.backfill.hasWaitingLock()) {
+          shard.backfill.trySendRequest(nowNs);
+          earliestNs = 0;
+        }
+        deadlineNs = Math.min(deadlineNs, Math.max(shard.backfill.getDeadlineNs(), earliestNs));
       } else {
         hasReplay = true;
       }
     }
     remainingGroups.lazySet(remainingCount);
     isComplete = !hasReplay && remainingCount == 0;
-    return Math.max(deadlineNs, nextRequestNs);
+    return deadlineNs;
   }
 
   private void sendNextRequest(long nowNs) {

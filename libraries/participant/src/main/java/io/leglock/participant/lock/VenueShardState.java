@@ -68,7 +68,8 @@ public final class VenueShardState {
                 settings.pageGroupCount()),
             settings.minReplayPageCount());
     this.backfill =
-        new Backfill(index, link, finishedGroups, incarnation, settings.pageGroupCount());
+        new Backfill(
+            index, link, finishedGroups, openLocks, incarnation, settings.pageGroupCount());
   }
 
   /**

@@ -52,7 +52,7 @@ public final class VenueProcess extends NodeProcess implements ConfigHost.Consum
         new ParticipantSettings(
             (int) random.nextLogUniform(8, 1_000),
             random.nextLogUniform(200, 20_000),
-            (int) random.nextLogUniform(1, 256),
+            (int) random.nextLogUniform(1, 32),
             random.nextInt(1, 4));
   }
 

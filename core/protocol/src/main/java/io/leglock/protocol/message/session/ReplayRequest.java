@@ -35,9 +35,11 @@ public record ReplayRequest(
     this(shard, incarnation, watermark, position, HistoryMark.NONE, List.of(), MAX_SCANNED_COUNT);
   }
 
-  public ReplayRequest withPosition(long newPosition) {
+  /** Returns the request for the next page, which may be half as large again. */
+  public ReplayRequest advanceTo(long newPosition) {
+    int newCount = Math.min(maxScannedCount + maxScannedCount / 2 + 1, MAX_SCANNED_COUNT);
     return new ReplayRequest(
-        shard, incarnation, watermark, newPosition, ledgerMark, pendingSequences, maxScannedCount);
+        shard, incarnation, watermark, newPosition, ledgerMark, pendingSequences, newCount);
   }
 
   @Override
