@@ -38,7 +38,7 @@ class Cluster:
         # A restarted process gets the options of a one-core host, not those of a local cluster.
         environment = {
             "LEGLOCK_COORDINATOR_OPTIONS": "-Xms256m -Xmn128m -XX:TieredStopAtLevel=" + ("4" if cores else "1"),
-            "LEGLOCK_VENUE_OPTIONS": "-XX:TieredStopAtLevel=" + ("4" if cores else "1"),
+            "LEGLOCK_VENUE_OPTIONS": "-XX:TieredStopAtLevel=1",
         }
         core_list = ",".join(map(str, cores or self.shared_cores))
         return subprocess.Popen(

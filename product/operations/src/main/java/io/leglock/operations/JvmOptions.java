@@ -121,6 +121,10 @@ public final class JvmOptions {
           PRE_TOUCH,
           SERVER_LOGGING);
 
+  /** Profiling and C2 would double the time of a restart; see journal/one-core-restart.md. */
+  private static final List<String> ONE_CORE_VENUE =
+      joinLists(QUIET_VENUE, "-XX:TieredStopAtLevel=1");
+
   /** The default inlining saves a fifth of a leader's time; see journal/leader-cpu.md. */
   private static final List<String> COORDINATOR =
       List.of(
@@ -200,7 +204,8 @@ public final class JvmOptions {
 
   static List<String> listProcessOptions(ProcessConfig process) {
     boolean isBusyVenue = process.isVenue() && process.getVenueConfig().highLoad();
-    return listOptions(process.getRole(), isBusyVenue ? BUSY_VENUE : QUIET_VENUE);
+    List<String> quietOptions = CORE_COUNT == 1 ? ONE_CORE_VENUE : QUIET_VENUE;
+    return listOptions(process.getRole(), isBusyVenue ? BUSY_VENUE : quietOptions);
   }
 
   /** Returns the options for a process that {@link LocalCluster} starts beside the others. */

@@ -7,7 +7,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * Polls the replays of all shards after a start. While the venue is still connecting to the
  * leaders, an unanswered request shows no fault. Relaying each would then open a connection to
- * every follower, and those handshakes would delay the shards that have restored locks.
+ * every follower, and those handshakes would delay the shards that have restored locks. While such
+ * locks are open, the venue does not even dial the other leaders, which dial it anyway. See
+ * journal/one-core-restart.md.
  */
 public final class ReplayScheduler {
   /** Covers the first TLS handshake of a new JVM. */
@@ -15,13 +17,18 @@ public final class ReplayScheduler {
 
   private static final long NEXT_ANSWER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** After this, a restored lock that cannot end no longer delays the other shards. */
+  private static final long MAX_PRIORITY_NS = TimeUnit.SECONDS.toNanos(5);
+
   private final List<VenueShardState> shards;
+  private final long priorityEndNs;
   private long connectingUntilNs;
   private int answeredShardCount;
   private boolean isComplete;
 
   public ReplayScheduler(List<VenueShardState> shards, long nowNs) {
     this.shards = shards;
+    this.priorityEndNs = nowNs + MAX_PRIORITY_NS;
     this.connectingUntilNs = nowNs + FIRST_ANSWER_TIMEOUT_NS;
   }
 
@@ -35,13 +42,18 @@ public final class ReplayScheduler {
       answeredShardCount = answeredCount;
       connectingUntilNs = Math.max(connectingUntilNs, nowNs + NEXT_ANSWER_TIMEOUT_NS);
     }
+    boolean prefersLocks =
+        nowNs < priorityEndNs
+            && shards.stream().anyMatch(shard -> shard.openLocks.hasLockInDoubt());
     long deadlineNs = Actor.NO_DEADLINE;
     for (VenueShardState shard : shards) {
-      boolean mayRelay =
-          nowNs >= connectingUntilNs
-              || shard.replay.hasFirstPage()
-              || shard.openLocks.hasLockInDoubt();
-      deadlineNs = Math.min(deadlineNs, shard.replay.poll(mayRelay, nowNs));
+      boolean isUrgent = shard.replay.hasFirstPage() || shard.openLocks.hasLockInDoubt();
+      if (prefersLocks && !isUrgent && shard.link.getTerm() == 0) {
+        deadlineNs = Math.min(deadlineNs, priorityEndNs);
+      } else {
+        boolean mayRelay = isUrgent || (!prefersLocks && nowNs >= connectingUntilNs);
+        deadlineNs = Math.min(deadlineNs, shard.replay.poll(mayRelay, nowNs));
+      }
     }
     isComplete = deadlineNs == Actor.NO_DEADLINE;
     return deadlineNs;

@@ -1,0 +1,61 @@
+# A venue's restart on one core, with 293 peers
+
+## Problem
+
+[On 300 one-core machines](peak-through-faults.md#300-machines-again-p3-failed-again), restarted venues listened after 6 to 18 s, and ended
+their last lock 2.5 to 12.6 s later. The checker excuses 10 s. [Start-up](start-up.md#one-core) and [handshakes](handshakes.md) had been timed
+separately, and without locks.
+
+## Method
+
+```sh
+taskset -c 25-31 experiments/power-loss/restart_benchmark DIRECTORY 24 OLD_HOME NEW_HOME "NEW_HOME JVM_OPTION..."
+```
+
+It starts a real venue on one core through the launcher, as its systemd unit does, with a class archive. One JVM stands in for 180 nodes and 113 venues, which all
+redial over TLS. The ledger has a lock in each of the last 20 of 90 shards, and each lock needs a replay page, an inquiry and a whole ballot.
+The stand-ins serve no config. The page cache is warm, and there is no network tunnel on the core.
+
+## Profile
+
+The old build, on a core that other work shared, ended its last lock after 13.4, 14.0 and 24.2 s. That reproduces the failure.
+
+| CPU time of the venue's JVM until every peer is answered | Both compilers, % | C1 alone, % |
+|---|---|---|
+| Compilers | 39 | 31 |
+| Handshake thread | 28 | 34 |
+| Of the total: certificate paths | 12 | 16 |
+| Main thread, until it listens | 15 | 20 |
+| Of the total: the config; the command line; class preloading; TLS keys | | 7; 4; 3; 3 |
+| The venue's own thread, with its sockets and the ballots | 14 | 12 |
+| Samples | 1,981 | 1,020 |
+
+Two costs were in no earlier profile. The launcher's first JVM parses the whole config to choose the options, for 1.8 to 2.1 CPU seconds without the
+archive. And the last lock ended with the last handshake, because the venue dialed all 90 leaders in shard order while they dialed it.
+
+## Changes
+
+Milliseconds on a core of its own, on a machine with a load average of 60 to 85. The variants alternated. The old build ran three times and the others twice, so differences under a second mean little.
+
+| Variant | Listens | From there to the last lock | Last lock |
+|---|---|---|---|
+| Old | 4,538, 4,058, 4,027 | 2,529, 3,290, 4,279 | 7,067, 7,348, 8,306 |
+| The launcher's JVM uses C1 and the archive, as in all rows below | 2,434, 3,258 | 2,608, 4,120 | 5,042, 7,378 |
+| Only shards with locks are dialed | 3,409, 3,539 | 2,140, 2,611 | 5,549, 6,150 |
+| Accepted handshakes are queued, one for each loop iteration | 2,720, 3,725 | 2,141, 4,164 | 4,861, 7,889 |
+| Those two | 2,561, 3,741 | 1,348, 1,879 | 3,909, 5,620 |
+| C1 alone | 2,275, 2,692 | 1,454, 1,735 | 3,729, 4,427 |
+| **C1 alone, and only shards with locks** | 1,891, 3,160 | 1,054, 1,766 | 2,945, 4,926 |
+| And the queue | 2,854, 2,547 | 1,674, 1,666 | 4,528, 4,213 |
+| And the queue, with a pause of up to 2 ms after each | 2,588, 2,371 | 769, 1,219 | 3,357, 3,590 |
+| And the queue, and no relays before the first answers | 3,035, 3,004 | 1,166, 1,136 | 4,201, 4,140 |
+
+The bold row is adopted. The queue alone gains nothing with C1. With the pause it may gain half a second, but it would slow every reconnection between servers, as after a failover.
+
+C1 alone applies only to a venue with one core and without `highLoad`. Its cost in the steady state was not measured, and `LEGLOCK_VENUE_OPTIONS=-XX:TieredStopAtLevel=4` undoes it.
+A venue that waits for its locks' shards delays the replay of a shard that has not logged on, by at most 5 s. Such a shard could place no lock anyway.
+
+## What remains
+
+The test on 300 machines has not been repeated. It started venues with `cluster up`, which adds a JVM of its own and does not gain from the launcher's change.
+Its slowest host listened seven times later than a local core, which halving does not make up for.
