@@ -109,7 +109,9 @@ def time_reads(name: str, repeat_count: int, read: Callable[[], int], prepare: C
 
 def measure_history(cluster: Cluster, token_file: Path, repeat_count: int, interfaces: list[str]) -> None:
     token = token_file.read_text().strip()
+    start_s = time.monotonic()
     batches = list(read_http_batches(cluster, token))
+    print(f"first read, over HTTP: {len(batches)} batches in {(time.monotonic() - start_s) * 1000:.0f} ms", flush=True)
     statuses = [status for _, batch in batches for status in batch]
     shard_count = len({path.name.split(".")[0] for path in cluster.directory.glob("data/C0/archive/*.groups")})
     assert len(statuses) == RARE_OUTCOMES_PER_SHARD * shard_count, len(statuses)
@@ -134,7 +136,8 @@ def measure_history(cluster: Cluster, token_file: Path, repeat_count: int, inter
         }
         for name in interfaces:
             time_reads(name, repeat_count, readers[name], lambda: None)
-        time_reads("java, cold", min(3, repeat_count), readers["java"], cluster.evict_archives)
+        if "java" in interfaces:
+            time_reads("java, cold", min(3, repeat_count), readers["java"], cluster.evict_archives)
 
 
 def count_feed_lines(cluster: Cluster) -> int:
@@ -154,7 +157,7 @@ def main() -> None:
     parser.add_argument("--launcher", default=str(ROOT / "leglock"))
     parser.add_argument("--rate", type=int, default=0, help="groups/s to trade meanwhile")
     parser.add_argument("--duration", type=int, default=90, help="seconds of trading, which must outlast the reads")
-    parser.add_argument("--repeats", type=int, default=7)
+    parser.add_argument("--repeats", type=int, default=7, help="reads of the history through each interface")
     parser.add_argument("--interfaces", nargs="*", default=["java", "stream", "http", "fix", "cli"])
     parser.add_argument("--bulk", nargs="*", default=["feed", "cold-feed", "export"])
     options = parser.parse_args()
@@ -175,8 +178,8 @@ def main() -> None:
                 "load", Path(options.launcher).with_name("scenarios") / "peak.yaml", "--history", scratch / "history", "--rate", options.rate,
                 "--duration", options.duration, "--set", f"warmUpSeconds={WARM_UP_SECONDS}",
                 "--set", f"cluster.venueCount={len(VENUES)}", "--set", "workload.accountCount=2999")))
-            time.sleep(WARM_UP_SECONDS + 10)
-        if options.interfaces:
+            time.sleep(WARM_UP_SECONDS + 8)
+        if options.repeats:
             measure_history(cluster, token_file, options.repeats, options.interfaces)
         bulk_readers: dict[str, Callable[[], int]] = {
             "feed": lambda: count_feed_lines(cluster),

@@ -1,5 +1,6 @@
 package io.leglock.simulation.cluster;
 
+import java.util.stream.Stream;
 import io.leglock.coordinator.CoordinatorLane;
 import io.leglock.coordinator.ShardSettings;
 import io.leglock.protocol.access.AccessPolicy;
@@ -98,9 +99,8 @@ public final class CoordinatorProcess extends NodeProcess
 
   public List<Path> listIndexRuns(int shard) {
     return cluster.getHistory().getArchive(shard).listEpochDays().stream()
-        .map(
-            epochDay ->
-                getPath("archive/" + ArchiveStore.formatPartitionName(shard, epochDay) + ".index"))
+        .map(epochDay -> "archive/" + ArchiveStore.formatPartitionName(shard, epochDay))
+        .flatMap(name -> Stream.of(getPath(name + ".index"), getPath(name + ".accounts")))
         .flatMap(directory -> DiskFiles.listFiles(directory, ".run").stream())
         .toList();
   }
