@@ -51,7 +51,7 @@ public final class Preload {
   private static final int TERM = 1;
   private static final int THREAD_COUNT = 3;
   private static final int BATCH_GROUP_COUNT = 250;
-  private static final double ABORT_RATIO = 0.005;
+  private static final double ABORT_RATIO = Double.parseDouble(System.getProperty("abortRatio"));
   private static final long MID_TICKS = 10_000;
 
   /** A leg above this quantity trades at two prices. */

@@ -13,21 +13,21 @@ import org.jspecify.annotations.Nullable;
  * is first requested from a follower, whose lane has less work than the leader's.
  */
 final class FeedRequest extends PageRequest {
-  /** False for a query of the tail, which only the leader serves. */
-  private final boolean isPageQuery;
+  /** False for a query of the tail or of few accounts, which only the leader serves. */
+  private final boolean isBulkQuery;
 
   private @Nullable ShardRoute route;
 
   FeedRequest(int shard, LongFunction<ClientRequest> queryFactory, long resultDeadlineNs) {
     super(shard, queryFactory, resultDeadlineNs);
-    isPageQuery = queryFactory.apply(0) instanceof FeedQuery;
+    isBulkQuery = queryFactory.apply(0) instanceof FeedQuery query && !query.filter().isSelective();
   }
 
   /** It keeps to one follower, which has the bookmarks of the previous page. */
   @Override
   @Nullable NodeLink selectReplica(ShardRoute shardRoute) {
     route = shardRoute;
-    if (isPageQuery && shardRoute.hasFeedBacklog && getAttemptCount() == 0) {
+    if (isBulkQuery && shardRoute.hasFeedBacklog && getAttemptCount() == 0) {
       List<NodeLink> followers = shardRoute.listReadyFollowers();
       if (!followers.isEmpty()) {
         return followers.get(0);
@@ -38,7 +38,7 @@ final class FeedRequest extends PageRequest {
 
   @Override
   void reportReply(ClientReply result, long nowNs) {
-    if (route != null && result instanceof FeedPage page) {
+    if (isBulkQuery && route != null && result instanceof FeedPage page) {
       route.hasFeedBacklog = page.entries().getByteCount() >= FeedPage.TARGET_BYTES;
     }
     super.reportReply(result, nowNs);

@@ -143,6 +143,11 @@ final class FeedTail implements OutcomeOutbox.SyncObserver {
     waitingPolls.add(new Poll(requester, query, selectPosition(query), deadlineNs));
   }
 
+  /** Returns whether a sync since the last recovery covers the outcomes before {@code position}. */
+  boolean isDurable(long position) {
+    return position <= durablePosition && reader.countOutcomesAfter(durablePosition) >= 0;
+  }
+
   @Override
   public boolean needsSync() {
     return !waitingPolls.isEmpty() && reader.getEndPosition() > syncingPosition;

@@ -41,7 +41,10 @@ final class ShardFeed {
     return reader;
   }
 
-  /** Any replica that has caught up serves a page that is not the last. */
+  /**
+   * Any replica that has caught up serves a page that is not the last. A page that uses the account
+   * index usually is the last.
+   */
   void readPage(Requester requester, Grant grant, FeedQuery query, boolean isCaughtUp) {
     int epochDay = query.filter().epochDay();
     if (archive.isDropped(epochDay)) {
@@ -50,7 +53,7 @@ final class ShardFeed {
           "tradeDate " + TradeDates.formatEpochDay(epochDay) + " is dropped");
     } else if (isCaughtUp
         && reader.countOutcomesAfter(query.position()) > FeedPage.MAX_SCANNED_COUNT
-        && (query.filter().sinceMs() == 0 || query.position() != 0)) {
+        && (query.position() == 0 ? query.filter().sinceMs() == 0 : !query.filter().isSelective())) {
       sendPage(requester, grant, query, /* isLinearizable= */ false);
     } else {
       sendLinearizablePage(requester, grant, query);
@@ -95,9 +98,7 @@ final class ShardFeed {
             // A repeated export must have the same pages, however far this replica lags.
             sendLinearizablePage(requester, grant, query);
           } else {
-            outbox
-                .wrapRequester(requester)
-                .sendReply(
+(tail.isDurable(nextPosition) ? requester : outbox.wrapRequester(requester)).sendReply(
                     new FeedPage(
                         query.requestId(), nextPosition, atEnd && isLinearizable, entries));
           }

@@ -70,6 +70,23 @@ class OutcomeOutboxTest {
   }
 
   @Test
+  void aPageOfSyncedOutcomesWaitsForNoLaterSync() {
+    Grant grant = new Grant("desk", List.of(AccountRange.ALL), false);
+    abortGroup(GROUP);
+    disk.awaitTasks();
+    script.advanceTime(1);
+    script.discardMessages();
+    script.shard.readFeed(script.createRequester(), grant, new FeedQuery(1, 0, 0, 0, TradeDates.NONE));
+    script.commitLog();
+    // The page ends after the first outcome. It is read once the second one awaits its sync.
+    abortGroup(ScriptedShard.createGroup(7, "second"));
+    disk.diskTasks.remove().run();
+    script.advanceTime(1);
+
+    assertThat(script.takeMessages(CLIENT)).hasExactlyElementsOfTypes(FeedPage.class);
+  }
+
+  @Test
   void commitExecutesBeforeTheSyncAndIsReportedAfterIt() {
     script.submitGroup(GROUP);
     script.commitLog();
