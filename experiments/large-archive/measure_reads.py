@@ -3,7 +3,7 @@
 
 The venues V00 to V03 trade, and the stored legs are at V04 and V05, which stay down:
 
-    VENUE_COUNT=6 FIRST_VENUE=4 TRADE_DATES=2027-01-08 experiments/large-archive/preload D 10000000 --fix --tls
+    VENUE_COUNT=6 FIRST_VENUE=4 TRADE_DATES=2027-01-08 experiments/large-archive/preload D 10000000 --fix --tls --shards 6
     experiments/large-archive/measure_reads.py D --rate 5000
 """
 import argparse
@@ -27,6 +27,7 @@ TRADE_DATE = "2027-01-08"
 RARE_OUTCOMES_PER_SHARD = 17
 VENUES = ["V00", "V01", "V02", "V03"]
 WARM_UP_SECONDS = 20
+TIMEOUT_EXIT_CODE = 124
 
 
 class Cluster:
@@ -140,10 +141,10 @@ def measure_history(cluster: Cluster, token_file: Path, repeat_count: int, inter
             time_reads("java, cold", min(3, repeat_count), readers["java"], cluster.evict_archives)
 
 
-def count_feed_lines(cluster: Cluster) -> int:
-    with subprocess.Popen(cluster.build_command("feed"), stdout=subprocess.PIPE) as feed:
+def count_feed_lines(cluster: Cluster, timeout_s: int) -> int:
+    with subprocess.Popen(["timeout", str(timeout_s), *cluster.build_command("feed")], stdout=subprocess.PIPE) as feed:
         line_count = int(subprocess.check_output(["wc", "-l"], stdin=feed.stdout))
-    assert feed.returncode == 0
+    assert feed.returncode in (0, TIMEOUT_EXIT_CODE)
     return line_count
 
 
@@ -160,6 +161,7 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=7, help="reads of the history through each interface")
     parser.add_argument("--interfaces", nargs="*", default=["java", "stream", "http", "fix", "cli"])
     parser.add_argument("--bulk", nargs="*", default=["feed", "cold-feed", "export"])
+    parser.add_argument("--feed-timeout", type=int, default=3600, help="seconds after which a feed is cut short")
     options = parser.parse_args()
     cluster = Cluster(options.launcher, options.directory.resolve())
     with contextlib.ExitStack() as stack:
@@ -182,8 +184,8 @@ def main() -> None:
         if options.repeats:
             measure_history(cluster, token_file, options.repeats, options.interfaces)
         bulk_readers: dict[str, Callable[[], int]] = {
-            "feed": lambda: count_feed_lines(cluster),
-            "cold-feed": lambda: count_feed_lines(cluster),
+            "feed": lambda: count_feed_lines(cluster, options.feed_timeout),
+            "cold-feed": lambda: count_feed_lines(cluster, options.feed_timeout),
             "export": lambda: export_trade_date(cluster, scratch),
         }
         for name in options.bulk:

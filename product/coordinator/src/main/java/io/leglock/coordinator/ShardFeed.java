@@ -53,7 +53,9 @@ final class ShardFeed {
           "tradeDate " + TradeDates.formatEpochDay(epochDay) + " is dropped");
     } else if (isCaughtUp
         && reader.countOutcomesAfter(query.position()) > FeedPage.MAX_SCANNED_COUNT
-        && (query.position() == 0 ? query.filter().sinceMs() == 0 : !query.filter().isSelective())) {
+        && (query.position() == 0
+            ? query.filter().sinceMs() == 0
+            : !query.filter().isSelective())) {
       sendPage(requester, grant, query, /* isLinearizable= */ false);
     } else {
       sendLinearizablePage(requester, grant, query);
@@ -98,7 +100,8 @@ final class ShardFeed {
             // A repeated export must have the same pages, however far this replica lags.
             sendLinearizablePage(requester, grant, query);
           } else {
-(tail.isDurable(nextPosition) ? requester : outbox.wrapRequester(requester)).sendReply(
+            (tail.isDurable(nextPosition) ? requester : outbox.wrapRequester(requester))
+                .sendReply(
                     new FeedPage(
                         query.requestId(), nextPosition, atEnd && isLinearizable, entries));
           }

@@ -76,7 +76,8 @@ class OutcomeOutboxTest {
     disk.awaitTasks();
     script.advanceTime(1);
     script.discardMessages();
-    script.shard.readFeed(script.createRequester(), grant, new FeedQuery(1, 0, 0, 0, TradeDates.NONE));
+    script.shard.readFeed(
+        script.createRequester(), grant, new FeedQuery(1, 0, 0, 0, TradeDates.NONE));
     script.commitLog();
     // The page ends after the first outcome. It is read once the second one awaits its sync.
     abortGroup(ScriptedShard.createGroup(7, "second"));

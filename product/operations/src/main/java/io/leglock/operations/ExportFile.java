@@ -9,7 +9,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -35,8 +34,7 @@ public record ExportFile(Path path, String clusterId) {
     MessageDigest digest = createDigest();
     try {
       try (OutputStream out =
-          new BufferedOutputStream(
-              new DigestOutputStream(new SyncingOutputStream(temporary), digest), BUFFER_BYTES)) {
+          new BufferedOutputStream(new ExportOutputStream(temporary, digest), BUFFER_BYTES)) {
         writer.writeContent(out);
       }
       if (DurableFiles.exists(path) && Files.mismatch(path, temporary) >= 0) {

@@ -168,6 +168,9 @@ public final class JvmOptions {
   private static final List<String> OPERATOR_COMMAND =
       List.of("-XX:+UseSerialGC", "-Xmn64m", "-XX:TieredStopAtLevel=1");
 
+  /** Each collection stops all threads that format outcomes. A short read touches little of it. */
+  private static final List<String> FEED_COMMAND = List.of("-XX:+UseSerialGC", "-Xmn384m");
+
   private static final List<String> OTHER_COMMAND = List.of("-XX:+UseSerialGC", "-Xmn64m");
 
   private JvmOptions() {}
@@ -198,6 +201,7 @@ public final class JvmOptions {
       case "ledger" -> mergeOptions(LEDGER_COMMAND, "LEGLOCK_OPTIONS");
       case "demo", "cluster", "node", "token", "limit", "kill-switch" ->
           mergeOptions(OPERATOR_COMMAND, "LEGLOCK_OPTIONS");
+      case "feed", "trade-date" -> mergeOptions(FEED_COMMAND, "LEGLOCK_OPTIONS");
       default -> mergeOptions(OTHER_COMMAND, "LEGLOCK_OPTIONS");
     };
   }

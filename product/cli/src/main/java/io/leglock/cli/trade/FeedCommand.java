@@ -89,7 +89,8 @@ public final class FeedCommand implements Callable<Integer> {
     long lastSaveNs = System.nanoTime();
     while (pages.hasNextPage()) {
       writer.addBatch(pages.takePage()::forEachGroup);
-      if (!pages.hasNextPage() || System.nanoTime() - lastSaveNs >= SAVE_INTERVAL_NS) {
+      if (!pages.hasNextPage()
+          || (cursorFile != null && System.nanoTime() - lastSaveNs >= SAVE_INTERVAL_NS)) {
         saveProgress(pages.formatCursor(), writer, output);
         lastSaveNs = System.nanoTime();
       }

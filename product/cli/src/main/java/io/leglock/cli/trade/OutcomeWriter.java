@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 
 /** Formats batches of outcomes as JSON Lines on several threads, and writes them in order. */
 final class OutcomeWriter implements AutoCloseable {
-  private static final int THREAD_COUNT = Math.min(6, Runtime.getRuntime().availableProcessors());
+  private static final int THREAD_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
   private static final int MAX_PENDING_BATCH_COUNT = 2 * THREAD_COUNT;
 
   /** Decodes one outcome at a time, so that none survives a garbage collection. */

@@ -1,6 +1,5 @@
 package io.leglock.simulation.cluster;
 
-import java.util.stream.Stream;
 import io.leglock.coordinator.CoordinatorLane;
 import io.leglock.coordinator.ShardSettings;
 import io.leglock.protocol.access.AccessPolicy;
@@ -34,6 +33,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A coordinator node: a production {@link CoordinatorLane} for each lane, on simulated disks. */

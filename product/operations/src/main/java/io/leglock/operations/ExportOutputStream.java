@@ -5,21 +5,25 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /**
  * Writes a file that is durable once it is closed. Another thread syncs it meanwhile, because one
- * sync of gigabytes would stall the logs on the same disk.
+ * sync of gigabytes would stall the logs on the same disk. The digest takes nearly as long as the
+ * write, so it has another thread too.
  */
-final class SyncingOutputStream extends OutputStream {
+final class ExportOutputStream extends OutputStream {
   private static final int SYNC_INTERVAL_BYTES = 8 << 20;
 
   private final FileOutputStream file;
+  private final MessageDigest digest;
   private CompletableFuture<?> runningSync = CompletableFuture.completedFuture(true);
   private long unsyncedBytes;
 
-  SyncingOutputStream(Path path) throws IOException {
+  ExportOutputStream(Path path, MessageDigest digest) throws IOException {
+    this.digest = digest;
     file = new FileOutputStream(path.toFile());
   }
 
@@ -30,7 +34,10 @@ final class SyncingOutputStream extends OutputStream {
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
+    CompletableFuture<Void> digestUpdate =
+        CompletableFuture.runAsync(() -> digest.update(bytes, offset, length));
     file.write(bytes, offset, length);
+    digestUpdate.join();
     unsyncedBytes += length;
     if (unsyncedBytes >= SYNC_INTERVAL_BYTES) {
       startSync();
