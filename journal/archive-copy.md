@@ -35,7 +35,7 @@ the machine's load at 40 to 110 and shared the disk, so the rates are lower boun
 | After, with a crash and then an old disk during the copy | 6 million | 16 shared; 2,000 | 0.19 s | 34 s with both restarts | 99.5% |
 
 Times count from the node's first HTTP answer. The two runs of 5,000 groups/s at 10 million had the stored groups in their ledgers, which the audit reports as
-unsent; it found nothing else. The other five passed. 100 million did not fit the disk.
+unsent; it found nothing else. The other five passed. Three replicas of 100 million did not fit the disk.
 
 **The copy is no faster than before on this machine, and is far from the disk's speed.** In one process, without a network or a lane, three shards copied:
 
@@ -63,9 +63,11 @@ A start read all summaries to verify each run's checksum: 8.4 GB for a day at pe
 
 `experiments/large-archive/start`, one node with 6 shards and a cold cache, at a load of about 65:
 
-| Outcomes | Listens after, s | Live heap, MiB |
-|---|---|---|
-| 2 million | 2.5, 2.4, 2.3 | 15 to 16 |
-| 60 million | 3.3, 3.9, 3.6 | 17 |
+| A start loads | Outcomes | Listens after, s | Live heap, MiB |
+|---|---|---|---|
+| 1 MiB of each run | 2 million | 2.5, 2.4, 2.3 | 15, 16, 16 |
+| | 60 million | 3.3, 3.9, 3.6 | 17, 15, 15 |
+| **Only runs of up to 32 buckets** | 2 million | 2.9, 3.7, 3.2 | 16, 14, 16 |
+| | 100 million | 2.8, 3.3, 3.4 | 16, 16, 17 |
 
-A start still reads up to 1 MiB of each run, and the run count grows with the logarithm of the size. The earlier build was not timed.
+Compare within a pair, since the load changed between them. The build that read all summaries was not timed.

@@ -40,6 +40,9 @@ final class RunSet implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RunSet.class);
   private static final String FILE_SUFFIX = ".run";
 
+  /** Larger runs are loaded after the opening, whose time then does not grow with the archive. */
+  private static final int MAX_OPENING_LOAD_BUCKET_COUNT = 32;
+
   final FileCache cache;
 
   private final Path directory;
@@ -350,8 +353,9 @@ final class RunSet implements Closeable {
       try {
         if (file.toString().endsWith(FILE_SUFFIX)) {
           IndexRun run = IndexRun.open(file, cache);
-          // Only the first step, so that the time of a start does not grow with the run.
-          run.tryLoadStep();
+          if (run.getBucketCount() <= MAX_OPENING_LOAD_BUCKET_COUNT) {
+            run.tryLoadStep();
+          }
           if (!run.isDamaged()) {
             validRuns.add(run);
             continue;
