@@ -52,7 +52,7 @@ class Cluster:
         metrics = self.request_text(venue, "/metrics") if self.is_ready(venue) else None
         if metrics is None:
             return None
-        return sum(map(int, re.findall(r"^leglock_backfill_remaining_groups\S* (\d+)", metrics, re.MULTILINE)))
+        return int(sum(map(float, re.findall(r"^leglock_backfill_remaining_groups\S* (\S+)", metrics, re.MULTILINE))))
 
     def kill_process(self, name: str) -> None:
         pid = int((self.directory / "run" / f"{name}.pid").read_text().split()[0])
