@@ -29,6 +29,12 @@ abstract class Request {
   /** Longer than a handover or an election, during which replicas name no leader either. */
   private static final long MIN_OUTAGE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  static {
+    // Compiled code assumes that a field of an unloaded class is null, so the first abandoned
+    // attempt would deoptimize the client's event loop.
+    LongArrayList unused = new LongArrayList();
+  }
+
   long sequence;
   long startedNs;
   int shard = NO_SHARD;

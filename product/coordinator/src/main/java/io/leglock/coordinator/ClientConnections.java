@@ -371,9 +371,14 @@ final class ClientConnections {
     requireInRange("shard", index, 0, lane.topology.shards().size() - 1L);
     ShardReplica shard = isPolicyExpired() ? null : shards.get(index);
     if (shard == null) {
-      requester.sendReply(new Redirect(requester.requestId(), index, -1));
+      sendRedirect(requester, index);
     }
     return shard;
+  }
+
+  /** In its caller, the first allocation would deoptimize the path of a submission. */
+  private static void sendRedirect(Requester requester, int shard) {
+    requester.sendReply(new Redirect(requester.requestId(), shard, -1));
   }
 
   private @Nullable ShardReplica findShardOrReply(Requester requester, int index) {

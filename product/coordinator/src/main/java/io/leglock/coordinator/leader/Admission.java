@@ -234,7 +234,7 @@ final class Admission {
   private void onWaitEnd(Submission submission, @Nullable Refusal shortage) {
     waitingById.remove(submission.id);
     if (suspended) {
-      submission.requesters.forEach(this::redirectRequester);
+      redirectSubmission(submission);
       return;
     }
     Refusal refusal = shortage != null ? shortage : findRefusal(submission.submit);
@@ -243,6 +243,11 @@ final class Admission {
     } else {
       refuseSubmission(submission, refusal);
     }
+  }
+
+  /** In {@link #onWaitEnd}, the first use of the lambda would deoptimize the start of groups. */
+  private void redirectSubmission(Submission submission) {
+    submission.requesters.forEach(this::redirectRequester);
   }
 
   private void refuseSubmission(Submission submission, Refusal refusal) {
