@@ -21,7 +21,7 @@ the variant every 1.5 s of one run, five turns each. **Compare only within a col
 | Hot venue; gateways; load | 0.19; 0.21; 0.16 | 7,700 | 73 |
 | **All, with the smaller threads** | **10.4** | **121,000** | |
 
-**It is not idle work.** Heartbeats, probes and timers take under half a core. At this rate nothing batches: a group has its own log entries, syncs and writes, and so about 60 wake-ups.
+**Little of it is idle work.** At one group a second, a cluster with 20 venues on eight shared cores used 1.5, a quarter of that in compilers. At 2,000 nothing batches: a group has its own log entries, syncs and writes, and so about 60 wake-ups.
 Each runs from a cold cache. Under load the same wake-ups serve 75 times as many groups, so the cost is no floor that the full load adds to. Only waiting removes it:
 
 | Variant at 2,000 groups/s | Cores | p50 / p99, ms |
@@ -85,5 +85,3 @@ In the two seconds after the crash, 38 and 49% committed, although only a quarte
 | `FeedTail.confirmQueries`, `VenueTraffic.addSample`, `Admission.onWaitEnd`, `ClientConnections.findReplicaOrRedirect` | Node | A method of its own |
 
 A recording of all 48 processes at full size had the last two and `Request`, and 17 sites with one or two traps each, mostly in the JDK and Netty. No venue trapped. No test finds the next such site.
-
-RESULTS
