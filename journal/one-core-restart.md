@@ -59,3 +59,6 @@ A venue that waits for its locks' shards delays the replay of a shard that has n
 
 The test on 300 machines has not been repeated. It started venues with `cluster up`, which adds a JVM of its own and does not gain from the launcher's change.
 Its slowest host listened seven times later than a local core, which halving does not make up for.
+
+`slow_restart_late_lock` passed its one run after these changes, and stays listed. One run of `restart-all`, on 16 cores with a load average of 64, failed with 20 late locks:
+its last node listened only 10.1 s after its start, and the locks ended 2 s after that. It was not repeated on a quiet machine.
