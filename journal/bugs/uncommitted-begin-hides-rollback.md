@@ -5,13 +5,19 @@
   the next election, which committed that BEGIN, and aborted the group. So a committed ID got the outcome ABORTED.
 - **Cause:** The bounds of a cold start came from the whole log, including entries that only its own election had committed. Venues are compared by
   sequence number, so each such BEGIN hid one lost group. The returning venues would have passed their verification.
-- **Partial fix, in a6a54672 and reverted:** A process remembers the next sequence number at the end of its leadership. If that term is the last one in the log at a cold start, no other leader has
-  committed an entry, and that number is the bound. A group past the bound has no lock, so its abort waits for a read quorum without delaying any venue.
-  No watermark leaves before such bounds are applied, or the next leader could stop an intact shard.
-- **Why it is reverted:** It changes what applying `StartTerm` stores as the cold start's sequence number, so the shard snapshot's fixture failed. That needs a decision on the
-  entry's version, and the fix has had no test on real processes.
-- **Not covered by that fix:** A former leader that has restarted does not know what it had applied, and neither does a follower with its entries. An abort among the uncommitted
-  entries is applied before the new term begins. `rollback.pml` has no uncommitted entries, so it shows neither the bug nor the fix.
-- **Options for the rest, not built:** A venue could store the term of its highest sequence number, which changes the ledger and the logon reply. Or each term could skip more
-  numbers than a leader can have uncommitted, which `recover` and the replay must then tell from lost groups. To delay every inherited abort until a read quorum would break P3.
-- **Tests, in that commit:** `VenueQuorumTest`: `unappliedBeginOfAFormerLeaderHidesNoLostGroup` and the three after it. `unappliedBeginOfARestartedLeaderHidesNoLostGroup` is expected to fail.
+- **Fix:** A logon names the first sequence number of its term. A venue stores that once for each term, and reports the last term of which it knows a number (`KnownTerms`).
+  A bound has the last term of the log, which every replica derives when it applies `StartTerm`, so no log entry changes. A later term at the venue stops the shard.
+  An inherited group that none of its venues knows of has no lock, so its abort waits for a read quorum without delaying any venue.
+- **Still open:** An abort among the uncommitted entries is applied before the new term begins, and is reported until a venue stops the shard.
+- **Options:**
+
+  | Option | Result |
+  |---|---|
+  | A leader remembers what it had applied when it lost its term (a6a54672, reverted) | Misses a leader that has restarted, and a follower with its entries |
+  | Each term skips more numbers than a leader can have uncommitted | Not built. The skip can itself be uncommitted, and `recover` and the replay must tell it from lost groups. |
+  | The venue reports the term of its last logon | Stops a shard that lost an idle term (`REPORT_LOGON_TERM`) |
+  | The venue reports the term in which it learned its highest number | Not built. A peer's PREPARE after an ordinary power loss would count for the new term. |
+  | Terms are compared without their first numbers | Not built. Terms can start again after `recover`, and a venue's old disk would then stop the shard. |
+
+- **A wrong guess:** The first model required a stop whenever the venue knows a lost number. It can learn one from a later leader's watermark. The read quorum needs only the venues that got it from its own leader.
+- **Tests:** `VenueQuorumTest`, `AssigningTermTest`, `term.pml` with four mutants, and the simulation's `loss_with_deposed_leader`.

@@ -50,6 +50,7 @@ import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.ShardProgress;
+import io.leglock.protocol.message.session.TermStart;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.log.DurableLog;
 import java.util.ArrayList;
@@ -168,6 +169,11 @@ public final class Participant implements Actor {
   /** Returns what this venue has seen of a shard, for the reply to its {@code logon}. */
   public ShardProgress getProgress(Logon logon) {
     return shards.get(logon.shard()).getProgress(logon);
+  }
+
+  /** Returns the last term of {@code shard} of which this venue knows a sequence number. */
+  public TermStart findAssigningTerm(int shard) {
+    return shards.get(shard).findAssigningTerm();
   }
 
   /**
@@ -293,6 +299,7 @@ public final class Participant implements Actor {
       return verdictHandler.answerExecution(shard, execution, nowNs);
     } else if (message instanceof Logon logon) {
       if (shard.link.onLogon(sender, logon)) {
+        shard.recordTerm(logon.getTermStart(), ledger);
         shard.replay.resetRetryTimer();
       }
       verdictHandler.onWatermark(shard, logon, nowNs);

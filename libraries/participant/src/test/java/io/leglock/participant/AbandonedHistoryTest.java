@@ -51,7 +51,7 @@ class AbandonedHistoryTest extends GroupScript {
     venue.deliver(
         LEADER,
         new Logon(
-            0, 1, 0, 5_000, WatermarkExceptions.NONE, List.of(), ScriptedVenue.NODES, 0, 0, 77));
+            0, 1, 0, 5_000, WatermarkExceptions.NONE, List.of(), ScriptedVenue.NODES, 0, 0, 77, 0));
     for (int startCount = 0; startCount < 3; startCount++) {
       venue.restart(venue.log.crash());
       ReplayRequest request = venue.lastReplayRequest;
@@ -82,10 +82,12 @@ class AbandonedHistoryTest extends GroupScript {
     executeGroup(WATERMARK);
     venue.deliver(
         LEADER,
-        new Logon(0, 1, 6, 0, WatermarkExceptions.NONE, List.of(), ScriptedVenue.NODES, 0, 11, 0));
+        new Logon(
+            0, 1, 6, 0, WatermarkExceptions.NONE, List.of(), ScriptedVenue.NODES, 0, 11, 0, 0));
     venue.deliver(
         LEADER,
-        new Logon(0, 1, 5, 0, WatermarkExceptions.NONE, List.of(), ScriptedVenue.NODES, 0, 12, 0));
+        new Logon(
+            0, 1, 5, 0, WatermarkExceptions.NONE, List.of(), ScriptedVenue.NODES, 0, 12, 0, 0));
 
     assertThat(venue.deliver(LEADER, new Confirm(0, WATERMARK)))
         .containsExactly(new Resolved(0, WATERMARK, Verdict.COMMIT, 5));

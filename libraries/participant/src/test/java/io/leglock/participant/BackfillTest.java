@@ -273,7 +273,7 @@ class BackfillTest extends GroupScript {
     WatermarkExceptions exceptions = new WatermarkExceptions(List.of(), pendingSequences);
     venue.deliver(
         LEADER,
-        new Logon(0, 1, 0, nextSequence, exceptions, List.of(), ScriptedVenue.NODES, 0, 0, 0));
+        new Logon(0, 1, 0, nextSequence, exceptions, List.of(), ScriptedVenue.NODES, 0, 0, 0, 0));
   }
 
   private void commitNewGroup() {

@@ -99,6 +99,6 @@ class PendingGroupTest extends GroupScript {
 
   private static Logon createLogon(long watermark, List<Long> unsettled, List<Long> pending) {
     WatermarkExceptions exceptions = new WatermarkExceptions(unsettled, pending);
-    return new Logon(0, 1, 0, watermark, exceptions, List.of(), ScriptedVenue.NODES, 0, 0, 0);
+    return new Logon(0, 1, 0, watermark, exceptions, List.of(), ScriptedVenue.NODES, 0, 0, 0, 0);
   }
 }

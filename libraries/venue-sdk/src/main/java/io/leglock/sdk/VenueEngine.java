@@ -77,6 +77,7 @@ public final class VenueEngine implements Actor {
             this::deliverMessage,
             this::refreshAccepting,
             participant::getProgress,
+            participant::findAssigningTerm,
             network,
             metrics);
     waitingShards.set(0, shardCount);

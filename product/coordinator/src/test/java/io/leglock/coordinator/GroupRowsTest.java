@@ -29,6 +29,7 @@ import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.commit.Vote;
+import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.protocol.paxos.Ballot;
 import java.util.ArrayList;
@@ -216,6 +217,7 @@ class GroupRowsTest {
 
     script.startNextTerm();
     script.advanceTime(100);
+    script.answerLogon(0, script.term, new ShardProgress(1, 0));
     script.answerLogons();
     // The leader waits 300 ms for the logon of the missing venue.
     script.advanceTime(200);

@@ -11,6 +11,7 @@ import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.ShardProgress;
+import io.leglock.protocol.message.session.TermStart;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -164,7 +165,9 @@ class LeaseRuleTest {
     long sentNs = script.lane.nowNs - roundTripMs * MILLISECOND_NS;
     LeaseTerms terms = new LeaseTerms(ttlMs, minDelayMs * 1_000);
     script.receiveFrom(
-        FAR, new LogonReply(0, script.term, sentNs, true, 1, 500, 0, ShardProgress.NONE, terms));
+        FAR,
+        new LogonReply(
+            0, script.term, sentNs, true, 1, 500, 0, ShardProgress.NONE, terms, TermStart.NONE));
   }
 
   private void submitGroup() {

@@ -38,6 +38,7 @@ import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.SessionMessage;
 import io.leglock.protocol.message.session.ShardProgress;
+import io.leglock.protocol.message.session.TermStart;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.archive.ShardArchive;
@@ -82,6 +83,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
   final Health[] healthByNode = {Health.BEST, Health.BEST, Health.BEST};
   final List<Integer> transferTargets = new ArrayList<>();
   int windowLimit = 500;
+  TermStart assigningTerm = TermStart.NONE;
   LeaseTerms leaseTerms = LeaseTerms.DEFAULT;
 
   ScriptedShard(AccountLimits... limits) {
@@ -152,7 +154,17 @@ final class ScriptedShard implements ReplicaHost, Replica {
   void answerLogon(int venue, int venueTerm, ShardProgress progress) {
     receiveFrom(
         venue,
-        new LogonReply(0, venueTerm, lane.nowNs, true, 1, windowLimit, 0, progress, leaseTerms));
+        new LogonReply(
+            0,
+            venueTerm,
+            lane.nowNs,
+            true,
+            1,
+            windowLimit,
+            0,
+            progress,
+            leaseTerms,
+            assigningTerm));
   }
 
   Requester createRequester() {

@@ -24,12 +24,15 @@ import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.SubmitReply;
 import io.leglock.protocol.message.client.TradeDateReply;
 import io.leglock.protocol.message.commit.IntentReport;
+import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.commit.WitnessQuery;
 import io.leglock.protocol.message.session.ShardProgress;
+import io.leglock.protocol.message.session.TermStart;
+import io.leglock.protocol.paxos.Ballot;
 import io.leglock.protocol.paxos.Witnesses;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -37,6 +40,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three venues that close, open and die, around cold starts. */
@@ -229,6 +234,60 @@ class VenueQuorumTest {
     submitToVenue(0);
 
     assertThat(script.takeVenueMessages(0)).noneMatch(Reserve.class::isInstance);
+  }
+
+  /** The log's group 0 stands for an uncommitted one. Venue 1 knows a lost one of the next term. */
+  @Test
+  void uncommittedBeginHidesNoLostGroupAndGetsNoOutcome() {
+    submitToVenue(0);
+    TermStart lostTerm = new TermStart(script.term + 1, 0);
+    restartWithVenues(0);
+    restartWithVenues(0);
+    runFor(1_000, 0);
+    assertThat(script.shard.getOutcomeCount()).isZero();
+
+    script.assigningTerm = lostTerm;
+    script.answerLogon(1, script.term, new ShardProgress(1, 1));
+    script.commitLog();
+
+    assertThat(script.shard.lifecycle.getStop()).isNotNull();
+    assertThat(script.shard.getOutcomeCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void termOfTheLogOrFromBeforeARecoveryIsNoEvidence(boolean isBeforeRecovery) {
+    submitToVenue(0);
+    script.electLeader();
+    runFor(1);
+    TermStart venueTerm = new TermStart(isBeforeRecovery ? 50 : script.term - 1, 0);
+    script.hasContinuousMajority = false;
+    script.startNextTerm();
+
+    script.assigningTerm = venueTerm;
+    script.answerLogon(1, script.term, new ShardProgress(1, 1));
+    script.commitLog();
+
+    assertThat(script.shard.lifecycle.getStop()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void inheritedGroupAbortsAfterAReadQuorumOrWhenItsVenueAsks(boolean hasLock) {
+    script.submitGroup(createGroup(0, "open"));
+    script.commitLog();
+    restartWithVenues(0);
+    runFor(1_000, 0);
+    assertThat(script.shard.getOutcomeCount()).isZero();
+
+    if (hasLock) {
+      script.receiveFrom(0, new Prepare(0, 0, Ballot.ZERO));
+      runFor(1, 0);
+    } else {
+      runFor(400, 0, 2);
+    }
+
+    assertThat(script.shard.getOutcomeCount()).isOne();
   }
 
   @Test

@@ -35,7 +35,7 @@ class SimulationTest {
       trade_date_dropped archive_drop_received script_halts_during_pending_group
       group_awaited_second_venue loss_while_venues_are_down loss_with_lagging_voter venue_covered
       script_cold_start_with_dead_venue script_venue_closures ledger_gap_opened
-      raft_stop_record_held script_restart_with_dead_minority
+      loss_with_deposed_leader raft_stop_record_held script_restart_with_dead_minority
       gateway_crash gateway_pause gateway_isolation gateway_message_fault gateway_connection_reset
       gateway_lease_loss gateway_drain gateway_token_replacement gateway_intake_limit""";
 

@@ -7,7 +7,8 @@ package io.leglock.participant.ledger;
 public enum EntryType {
   /**
    * Format version, venue, dropped trade dates and {@link LedgerLineage}. The rest of its record
-   * restates all live state.
+   * restates all live state. With a shard plus one in its tag, the entry is instead that shard's
+   * {@link KnownTerms}, for which no code is left.
    */
   CHECKPOINT,
   /**

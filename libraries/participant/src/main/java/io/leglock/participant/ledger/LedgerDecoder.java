@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class LedgerDecoder {
   private static final EntryType[] TYPES = EntryType.values();
   private static final int TAG_MASK = (1 << EntryType.TAG_BITS) - 1;
+  private static final int CHECKPOINT_TAG = 0;
 
   private record CheckpointEntry(
       int version, int venue, List<Integer> droppedEpochDays, LedgerLineage lineage) {
@@ -48,9 +49,15 @@ public final class LedgerDecoder {
     while (in.hasRemaining()) {
       int tag = in.readInt();
       int shard = tag >> EntryType.TAG_BITS;
-      EntryType type = parseType(tag & TAG_MASK);
+      EntryType type = parseType(tag);
       switch (type) {
-        case CHECKPOINT -> readCheckpoint(in);
+        case CHECKPOINT -> {
+          if (tag == CHECKPOINT_TAG) {
+            readCheckpoint(in);
+          } else {
+            visitor.onKnownTerms(shard - 1, KnownTerms.decode(in));
+          }
+        }
         case CLOCK -> {
           deltas.grantedTtlMs = shard;
           deltas.readClock(in);
@@ -69,7 +76,7 @@ public final class LedgerDecoder {
   static @Nullable LedgerLineage peekLineage(Decoder record) {
     Decoder in =
         new Decoder(record.getBuffer(), record.getPosition(), record.getRemainingByteCount());
-    return in.hasRemaining() && TYPES[in.readInt() & TAG_MASK] == EntryType.CHECKPOINT
+    return in.hasRemaining() && in.readInt() == CHECKPOINT_TAG
         ? CheckpointEntry.decode(in).lineage()
         : null;
   }
@@ -102,8 +109,9 @@ public final class LedgerDecoder {
     return deltas.getVenueMicros();
   }
 
-  private EntryType parseType(int code) {
-    if (venue < 0 && TYPES[code] != EntryType.CHECKPOINT) {
+  private EntryType parseType(int tag) {
+    int code = tag & TAG_MASK;
+    if (venue < 0 && tag != CHECKPOINT_TAG) {
       throw new MalformedDataException(
           "ledger starts with " + TYPES[code] + ": expected CHECKPOINT");
     }

@@ -24,5 +24,7 @@ public interface LedgerVisitor {
   default void onWatermark(
       int shard, HistoryMark mark, WatermarkExceptions exceptions, List<LedgerGap> gaps) {}
 
+  default void onKnownTerms(int shard, KnownTerms terms) {}
+
   default void onVerdictWord(int shard, long firstSequence, long word) {}
 }

@@ -135,6 +135,11 @@ public final class LedgerWriter {
     batch.write(exceptions).writeLong(mark.historyId()).writeList(gaps);
   }
 
+  public void appendKnownTerms(int shard, KnownTerms terms) {
+    writeTag(EntryType.CHECKPOINT, shard + 1);
+    terms.encode(batch);
+  }
+
   public void appendVerdictWord(int shard, long firstSequence, long word) {
     appendKey(EntryType.VERDICT_WORD, shard, firstSequence);
     batch.writeFixedLong(word);

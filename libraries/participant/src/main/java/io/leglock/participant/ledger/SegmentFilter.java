@@ -109,6 +109,11 @@ final class SegmentFilter implements LedgerVisitor {
   }
 
   @Override
+  public void onKnownTerms(int shard, KnownTerms terms) {
+    getWriter().appendKnownTerms(shard, terms);
+  }
+
+  @Override
   public void onVerdictWord(int shard, long firstSequence, long word) {
     getWriter().appendVerdictWord(shard, firstSequence, word);
   }

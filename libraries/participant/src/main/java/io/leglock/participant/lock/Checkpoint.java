@@ -1,6 +1,7 @@
 package io.leglock.participant.lock;
 
 import io.leglock.participant.ledger.EntryType;
+import io.leglock.participant.ledger.KnownTerms;
 import io.leglock.participant.ledger.LedgerDecoder;
 import io.leglock.participant.ledger.LedgerGap;
 import io.leglock.participant.ledger.LedgerLineage;
@@ -42,7 +43,8 @@ public final class Checkpoint implements LedgerVisitor {
   public record StoredGroups(
       Long2ObjectHashMap<OpenLock> openLocks,
       FinishedGroups finishedGroups,
-      RecentExecutions recentExecutions) {}
+      RecentExecutions recentExecutions,
+      KnownTerms knownTerms) {}
 
   /**
    * What a process starts from.
@@ -66,7 +68,10 @@ public final class Checkpoint implements LedgerVisitor {
         shards,
         unused ->
             new StoredGroups(
-                new Long2ObjectHashMap<>(), new FinishedGroups(), new RecentExecutions()));
+                new Long2ObjectHashMap<>(),
+                new FinishedGroups(),
+                new RecentExecutions(),
+                KnownTerms.NONE));
   }
 
   /**
@@ -96,6 +101,9 @@ public final class Checkpoint implements LedgerVisitor {
           shard.finishedGroups.getMark(),
           shard.finishedGroups.getExceptions(),
           shard.finishedGroups.listGaps());
+      if (!shard.knownTerms.equals(KnownTerms.NONE)) {
+        ledger.appendKnownTerms(shard.index, shard.knownTerms);
+      }
       if (includesVerdicts) {
         shard.finishedGroups.forEachWord(
             (firstSequence, word) -> ledger.appendVerdictWord(shard.index, firstSequence, word));
@@ -209,6 +217,14 @@ public final class Checkpoint implements LedgerVisitor {
     if (shardsWithWatermark.add(shard)) {
       getShard(shard).recentExecutions().excludeSequencesBelow(mark.watermark());
     }
+  }
+
+  @Override
+  public void onKnownTerms(int shard, KnownTerms terms) {
+    StoredGroups stored = getShard(shard);
+    shards[shard] =
+        new StoredGroups(
+            stored.openLocks(), stored.finishedGroups(), stored.recentExecutions(), terms);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package io.leglock.participant.lock;
 
 import io.leglock.participant.ParticipantSettings;
+import io.leglock.participant.ledger.KnownTerms;
+import io.leglock.participant.ledger.LedgerWriter;
 import io.leglock.participant.link.Replay;
 import io.leglock.participant.link.ShardLink;
 import io.leglock.protocol.actor.Address;
@@ -16,6 +18,7 @@ import io.leglock.protocol.message.commit.ResolvedView;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.ShardProgress;
+import io.leglock.protocol.message.session.TermStart;
 import io.leglock.protocol.paxos.Ballot;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +45,8 @@ public final class VenueShardState {
   /** Above the sequence number of every lock that this process has held. */
   long nextLockSequence;
 
+  KnownTerms knownTerms;
+
   public VenueShardState(
       int index,
       int shardCount,
@@ -54,6 +59,7 @@ public final class VenueShardState {
     this.shardCount = shardCount;
     this.openLocks = new OpenLocks(shardCount);
     this.finishedGroups = stored.finishedGroups();
+    this.knownTerms = stored.knownTerms();
     this.recentExecutions = stored.recentExecutions();
     this.replay =
         new Replay(
@@ -110,8 +116,24 @@ public final class VenueShardState {
         watermark = Math.max(watermark, sequence + 1);
       }
     }
-    return new ShardProgress(
-        Math.max(nextLockSequence, finishedGroups.getNextSequence()), watermark);
+    return new ShardProgress(getNextSequence(), watermark);
+  }
+
+  public TermStart findAssigningTerm() {
+    return knownTerms.findAssigningTerm(getNextSequence());
+  }
+
+  /** Stores the term of a logon, ahead of every sequence number that its leader sends. */
+  public void recordTerm(TermStart start, LedgerWriter ledger) {
+    KnownTerms newTerms = knownTerms.addLogon(start, getNextSequence());
+    if (!newTerms.equals(knownTerms)) {
+      knownTerms = newTerms;
+      ledger.appendKnownTerms(index, newTerms);
+    }
+  }
+
+  private long getNextSequence() {
+    return Math.max(nextLockSequence, finishedGroups.getNextSequence());
   }
 
   public void onBallotReply(Address sender, BallotReply reply, long nowNs) {

@@ -17,11 +17,13 @@ import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.SessionMessage;
 import io.leglock.protocol.message.session.SessionMessageView;
 import io.leglock.protocol.message.session.ShardProgress;
+import io.leglock.protocol.message.session.TermStart;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.VenueConfig;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -41,6 +43,7 @@ public final class SessionLayer {
   private final Network receiver;
   private final IntPredicate isAccepting;
   private final Function<Logon, ShardProgress> progressSource;
+  private final IntFunction<TermStart> termSource;
   private final Network network;
   private final Metrics metrics;
   private final AtomicLong messageCounter;
@@ -53,6 +56,7 @@ public final class SessionLayer {
    * @param receiver gets the admitted messages, with their sender and no session envelope
    * @param isAccepting whether the venue takes new locks from a shard
    * @param progressSource what the venue has seen of a shard
+   * @param termSource the {@link LogonReply#assigningTerm} of a shard
    */
   public SessionLayer(
       int shardCount,
@@ -60,6 +64,7 @@ public final class SessionLayer {
       Network receiver,
       IntPredicate isAccepting,
       Function<Logon, ShardProgress> progressSource,
+      IntFunction<TermStart> termSource,
       Network network,
       Metrics metrics) {
     this.termsByShard = new int[shardCount];
@@ -67,6 +72,7 @@ public final class SessionLayer {
     this.receiver = receiver;
     this.isAccepting = isAccepting;
     this.progressSource = progressSource;
+    this.termSource = termSource;
     this.network = network;
     this.metrics = metrics;
     this.messageCounter = metrics.getCounter("session_messages");
@@ -191,6 +197,7 @@ public final class SessionLayer {
             throttle.getWindowLimit(sessions[0]),
             windowUsage,
             progressSource.apply(logon),
-            leaseTerms));
+            leaseTerms,
+            termSource.apply(shard)));
   }
 }

@@ -17,6 +17,7 @@ import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.SessionMessage;
 import io.leglock.protocol.message.session.ShardProgress;
+import io.leglock.protocol.message.session.TermStart;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.VenueConfig.Overflow;
 import io.leglock.runtime.config.VenueConfig.Throttle;
@@ -45,6 +46,7 @@ class SessionLayerTest {
           },
           shard -> shard == 0,
           shard -> PROGRESS,
+          shard -> TermStart.NONE,
           (receiver, message) -> replies.add(message),
           metrics);
 

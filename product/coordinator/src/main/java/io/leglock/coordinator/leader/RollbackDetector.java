@@ -17,9 +17,12 @@ import io.leglock.protocol.message.client.WaiverReply;
 import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.ShardProgress;
+import io.leglock.protocol.message.session.TermStart;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -53,6 +56,9 @@ final class RollbackDetector {
    */
   private final boolean trustsContinuousVoter;
 
+  /** What each venue that this leader has verified knew then, before any watermark reached it. */
+  private final Map<Integer, Long> nextSequenceByVenue = new HashMap<>();
+
   private final int initialVenueCount;
   private final long startNs;
   private long lastVerificationNs;
@@ -78,7 +84,7 @@ final class RollbackDetector {
     lastVerificationNs = startNs;
     List<ShardProgress> newBounds = isColdStart ? computeBounds(context) : List.of();
     verifications = context.state().getVerifications().createCopy();
-    verifications.startTerm(term, newBounds);
+    verifications.startTerm(new TermStart(term, context.state().getNextSequence()), newBounds);
     log.append(new Command.StartTerm(newBounds));
     VenueQuorum quorum = context.state().getVenueMembership().getCurrent();
     trustsContinuousVoter =
@@ -211,6 +217,7 @@ final class RollbackDetector {
         () -> {
           venues.forEach(venue -> verifications.endWait(venue, State.SKIPPED));
           updateRefusal();
+          verificationListener.run();
           requester.sendReply(new WaiverReply(request.requestId(), listAwaitedVenues()));
         });
   }
@@ -227,6 +234,18 @@ final class RollbackDetector {
         : group.listVenues().stream().anyMatch(this::isVerified);
   }
 
+  /**
+   * A BEGIN that none of its venues knows of or asks about may have been uncommitted, and its ID
+   * may have traded in a lost term. So its abort waits like a new group.
+   */
+  boolean canAbortUnasked(LeaderGroupState group) {
+    return canAbort(group)
+        && (awaitedVenueRefusal == null
+            || group.listVenues().stream()
+                .anyMatch(
+                    venue -> group.getSequence() < nextSequenceByVenue.getOrDefault(venue, 0L)));
+  }
+
   void poll() {
     if (isAwaitingLogons && lane.getNowNs() >= startNs + LOGON_WAIT_NS) {
       isAwaitingLogons = false;
@@ -235,6 +254,9 @@ final class RollbackDetector {
     // A running venue gets time to log on, since it may know of more than the quorum must.
     if (awaitedVenueRefusal != null && lane.getNowNs() >= lastVerificationNs + LOGON_WAIT_NS) {
       coverVenues();
+      if (awaitedVenueRefusal == null) {
+        verificationListener.run();
+      }
     }
   }
 
@@ -250,6 +272,11 @@ final class RollbackDetector {
         findEvidence(
             reply.progress(),
             bound != null ? bound : new ShardProgress(nextSequence, nextSequence));
+    if (evidence == null && verifications.lacksTerm(venue, reply.assigningTerm())) {
+      evidence =
+          "knows a sequence number of term %d, which the shard's replicas lacked"
+              .formatted(reply.assigningTerm().term());
+    }
     if (evidence != null) {
       proposeStop("venue " + NameFormat.VENUE.format(venue) + " " + evidence);
       return false;
@@ -263,6 +290,7 @@ final class RollbackDetector {
         return false;
       }
       lastVerificationNs = lane.getNowNs();
+      nextSequenceByVenue.put(venue, reply.progress().nextSequence());
       verifications.markVerified(venue);
       log.append(new Command.VerifyVenue(venue));
       updateRefusal();

@@ -148,7 +148,7 @@ public final class ShardLeader implements GroupListener {
       LeaderGroupState group = groups.getGroup(open.getSequence());
       if (group.hasFlag(Flag.INHERITED)
           && group.getProposal() == Proposal.BEGIN
-          && rollbackDetector.canAbort(group)) {
+          && rollbackDetector.canAbortUnasked(group)) {
         voting.abortIfUndecided(group, AbortReason.of(AbortCode.LEADER_CHANGED));
       }
     }

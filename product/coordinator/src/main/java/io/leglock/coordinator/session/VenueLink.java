@@ -266,7 +266,11 @@ public final class VenueLink {
   }
 
   void sendLogon(
-      Watermarks watermarks, List<Integer> replicaNodes, long leadershipId, ShardHistory history) {
+      Watermarks watermarks,
+      List<Integer> replicaNodes,
+      long leadershipId,
+      long firstSequence,
+      ShardHistory history) {
     Logon logon =
         new Logon(
             shard,
@@ -278,7 +282,8 @@ public final class VenueLink {
             replicaNodes,
             lane.getNowNs(),
             leadershipId,
-            history.findHistoryId(watermarks.getWatermark(getVenue())));
+            history.findHistoryId(watermarks.getWatermark(getVenue())),
+            firstSequence);
     sendThrough(venue, logon);
     if (needsRelay()) {
       relays.listRelays(lane.getNowNs()).forEach(relay -> sendThrough(relay, logon));

@@ -23,6 +23,7 @@ public final class VenueLinks {
   private final ShardContext context;
   private final int term;
   private final long leadershipId;
+  private final long firstSequence;
   private final Supplier<Set<Integer>> unverifiedVenues;
   private final List<VenueLink> links = new ArrayList<>();
   private final long heartbeatIntervalNs;
@@ -35,6 +36,7 @@ public final class VenueLinks {
     this.context = context;
     Topology topology = context.lane().getTopology();
     this.term = term;
+    this.firstSequence = context.state().getNextSequence();
     this.leadershipId = context.lane().getRandom().nextLong(Long.MAX_VALUE);
     addLinks(topology.catalog().venueCount());
     long fanOut = Math.max(links.size(), topology.shards().size());
@@ -115,7 +117,8 @@ public final class VenueLinks {
     List<Integer> replicaNodes = context.replica().getStatus().votingNodes();
     for (VenueLink link : links) {
       if (filter.test(link)) {
-        link.sendLogon(watermarks, replicaNodes, leadershipId, context.state().getHistory());
+        link.sendLogon(
+            watermarks, replicaNodes, leadershipId, firstSequence, context.state().getHistory());
       }
     }
   }

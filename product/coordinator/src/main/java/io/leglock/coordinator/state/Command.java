@@ -18,6 +18,7 @@ import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.SubmitView;
 import io.leglock.protocol.message.session.ShardProgress;
+import io.leglock.protocol.message.session.TermStart;
 import io.leglock.protocol.paxos.Ballot;
 import java.util.Collections;
 import java.util.List;
@@ -184,7 +185,7 @@ public sealed interface Command extends Encodable {
 
     @Override
     public void applyTo(ShardState state, int term) {
-      state.getVerifications().startTerm(term, bounds);
+      state.getVerifications().startTerm(new TermStart(term, state.getNextSequence()), bounds);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.message.session.ShardProgress;
+import io.leglock.protocol.message.session.TermStart;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
@@ -24,7 +25,7 @@ public final class VenueVerifications implements Encodable {
   /** The venues that a leader has verified since the last cold start, with or without a bound. */
   private final BitSet verifiedVenues = new BitSet();
 
-  private int lastTerm;
+  private TermStart lastTerm = TermStart.NONE;
   private long coldStartSequence;
 
   /** Returns a copy that a leader changes ahead of the log. It shares the aborted groups. */
@@ -38,8 +39,9 @@ public final class VenueVerifications implements Encodable {
   }
 
   /** A venue that is still unverified keeps its earlier bound. */
-  public void startTerm(int term, List<ShardProgress> newBounds) {
-    lastTerm = term;
+  public void startTerm(TermStart start, List<ShardProgress> newBounds) {
+    TermStart previousTerm = lastTerm;
+    lastTerm = start;
     if (newBounds.isEmpty()) {
       return;
     }
@@ -48,7 +50,7 @@ public final class VenueVerifications implements Encodable {
     verificationByVenue.replaceAll((venue, earlier) -> earlier.withState(State.AWAITED));
     for (int venue = 0; venue < newBounds.size(); venue++) {
       if (!hasBound(venue)) {
-        putVerification(venue, VenueVerification.ofBound(newBounds.get(venue)));
+        putVerification(venue, VenueVerification.ofBound(newBounds.get(venue), previousTerm));
       }
     }
   }
@@ -61,10 +63,13 @@ public final class VenueVerifications implements Encodable {
   /** A venue that has seen more than its ledger's copy showed stops the shard again. */
   void resetBounds(List<Long> ledgerEnds) {
     verifiedVenues.clear();
-    verificationByVenue.replaceAll((venue, earlier) -> VenueVerification.ofBound(earlier.bound()));
+    verificationByVenue.replaceAll(
+        (venue, earlier) -> VenueVerification.ofBound(earlier.bound(), TermStart.UNBOUNDED));
     for (int venue = 0; venue < ledgerEnds.size(); venue++) {
       long ledgerEnd = ledgerEnds.get(venue);
-      putVerification(venue, VenueVerification.ofBound(new ShardProgress(ledgerEnd, ledgerEnd)));
+      putVerification(
+          venue,
+          VenueVerification.ofBound(new ShardProgress(ledgerEnd, ledgerEnd), TermStart.UNBOUNDED));
     }
   }
 
@@ -103,6 +108,11 @@ public final class VenueVerifications implements Encodable {
   public @Nullable ShardProgress findBound(int venue) {
     VenueVerification verification = verificationByVenue.get(venue);
     return verification == null ? null : verification.bound();
+  }
+
+  /** Returns whether {@code venue} has a bound whose log lacked the venue's {@code term}. */
+  public boolean lacksTerm(int venue, TermStart term) {
+    return hasBound(venue) && term.follows(getVerification(venue).lastTerm());
   }
 
   /**
@@ -145,7 +155,7 @@ public final class VenueVerifications implements Encodable {
 
   /** Returns the term of the last applied {@link Command.StartTerm}, or 0. */
   public int getLastTerm() {
-    return lastTerm;
+    return lastTerm.term();
   }
 
   private VenueVerification getVerification(int venue) {
@@ -163,7 +173,7 @@ public final class VenueVerifications implements Encodable {
 
   @Override
   public void encode(Encoder out) {
-    out.writeInt(lastTerm).writeLong(coldStartSequence).writeIntList(listVenues());
+    out.writeInt(lastTerm.term()).writeLong(coldStartSequence).writeIntList(listVenues());
     verificationByVenue.values().forEach(verification -> out.write(verification.bound()));
     out.writeIntList(listVenues(State.SKIPPED));
     List<Integer> venuesWithAborts =
@@ -173,15 +183,17 @@ public final class VenueVerifications implements Encodable {
     out.writeIntList(venuesWithAborts);
     venuesWithAborts.forEach(venue -> out.writeLongList(getVerification(venue).abortedSequences()));
     out.writeIntList(verifiedVenues.stream().boxed().toList());
-    out.writeIntList(listVenues(State.COVERED));
+    out.writeIntList(listVenues(State.COVERED)).writeLong(lastTerm.sequence());
+    verificationByVenue.values().forEach(verification -> out.write(verification.lastTerm()));
   }
 
   static VenueVerifications decode(Decoder in, int snapshotVersion) {
     VenueVerifications result = new VenueVerifications();
-    result.lastTerm = in.readInt();
+    result.lastTerm = new TermStart(in.readInt(), 0);
     result.coldStartSequence = in.readLong();
     for (int venue : in.readList(VenueVerifications::readVenue)) {
-      result.putVerification(venue, VenueVerification.ofBound(ShardProgress.decode(in)));
+      result.putVerification(
+          venue, VenueVerification.ofBound(ShardProgress.decode(in), TermStart.NONE));
     }
     if (snapshotVersion >= 6) {
       in.readIntList().forEach(venue -> result.endWait(venue, State.SKIPPED));
@@ -192,6 +204,11 @@ public final class VenueVerifications implements Encodable {
     }
     if (snapshotVersion >= 7) {
       in.readIntList().forEach(venue -> result.endWait(venue, State.COVERED));
+      result.lastTerm = new TermStart(result.lastTerm.term(), in.readLong());
+      result.verificationByVenue.replaceAll(
+          (venue, stored) ->
+              new VenueVerification(
+                  stored.state(), stored.bound(), TermStart.decode(in), stored.abortedSequences()));
     }
     return result;
   }

@@ -102,7 +102,15 @@ public final class DataLoss {
     List<VenueProcess> openVenues = oldOpenVenues;
     Runnable reconnection = () -> {};
     // With fewer open venues, a lagging voter is a known issue.
-    if (openVenues.size() >= 3 && random.nextBoolean(0.6)) {
+    if (openVenues.size() >= 3 && random.nextBoolean(0.4)) {
+      context.metrics().countEvent("loss_with_deposed_leader");
+      CoordinatorProcess leader =
+          cluster.getCoordinators().get(cluster.findLeaderStatus(shard).orElseThrow().node());
+      restoredNodes.remove(leader);
+      leader.pauseFor(1_000_000 * MILLISECOND_NS);
+      List<VenueProcess> laterVenues = openVenues;
+      reconnection = () -> proposeUncommittedGroups(leader, laterVenues);
+    } else if (openVenues.size() >= 3 && random.nextBoolean(0.6)) {
       context.metrics().countEvent("loss_with_lagging_voter");
       CoordinatorProcess laggingNode = random.pickElement(cluster.listReplicas(shard));
       restoredNodes.remove(laggingNode);
@@ -136,6 +144,15 @@ public final class DataLoss {
     }
     cluster.setOpenVenues(venues);
     return cluster.getShape().listShards();
+  }
+
+  /** Wakes {@code leader} in its old term, where it reuses the lost sequence numbers and ID. */
+  private void proposeUncommittedGroups(CoordinatorProcess leader, List<VenueProcess> venues) {
+    leader.pauseFor(0);
+    for (int round = 0; round < 20; round++) {
+      workload.reuseLastId(random.pickElement(venues));
+      context.scheduler().runFor(5 * MILLISECOND_NS);
+    }
   }
 
   private List<VenueProcess> drawVenues(List<VenueProcess> venues) {

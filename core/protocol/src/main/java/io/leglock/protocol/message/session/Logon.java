@@ -17,6 +17,7 @@ import java.util.List;
  * @param sentNs the leader's clock, echoed in the reply
  * @param leadershipId random, because {@code term} can repeat after a rollback of every replica
  * @param historyId the {@link HistoryMark#historyId} of {@code watermark}
+ * @param firstSequence the first sequence number that this leader could assign
  */
 public record Logon(
     int shard,
@@ -28,7 +29,8 @@ public record Logon(
     List<Integer> replicaNodes,
     long sentNs,
     long leadershipId,
-    long historyId)
+    long historyId,
+    long firstSequence)
     implements ShardMessage {
   /** For a scripted shard, which is never rolled back. */
   public Logon(
@@ -50,7 +52,12 @@ public record Logon(
         replicaNodes,
         sentNs,
         0,
-        HistoryMark.NO_HISTORY_ID);
+        HistoryMark.NO_HISTORY_ID,
+        0);
+  }
+
+  public TermStart getTermStart() {
+    return new TermStart(term, firstSequence);
   }
 
   @Override
@@ -69,7 +76,8 @@ public record Logon(
         .writeIntList(replicaNodes)
         .writeLong(sentNs)
         .writeLong(leadershipId)
-        .writeLong(historyId);
+        .writeLong(historyId)
+        .writeLong(firstSequence);
   }
 
   public static Logon decode(Decoder in) {
@@ -81,6 +89,7 @@ public record Logon(
         WatermarkExceptions.decode(in),
         in.readList(Decoder::readLong),
         in.readIntList(),
+        in.readLong(),
         in.readLong(),
         in.readLong(),
         in.readLong());

@@ -14,6 +14,7 @@ import io.leglock.protocol.message.commit.LeaseTerms;
  * @param windowLimit the messages that each session may deliver in any {@link #WINDOW_NS}
  * @param windowUsage the messages in the current window, summed over the shard's sessions
  * @param progress what the venue has seen of the shard, which stops if it has less
+ * @param assigningTerm the last term of which the venue knows a sequence number
  */
 public record LogonReply(
     int shard,
@@ -24,12 +25,13 @@ public record LogonReply(
     int windowLimit,
     int windowUsage,
     ShardProgress progress,
-    LeaseTerms leaseTerms)
+    LeaseTerms leaseTerms,
+    TermStart assigningTerm)
     implements ShardMessage {
   /** The length of the sliding throttle window. */
   public static final long WINDOW_NS = 100_000_000;
 
-  /** Creates the reply of a venue with the default lease terms. */
+  /** Creates the reply of a venue with the default lease terms, which stores no term. */
   public LogonReply(
       int shard,
       int term,
@@ -48,7 +50,8 @@ public record LogonReply(
         windowLimit,
         windowUsage,
         progress,
-        LeaseTerms.DEFAULT);
+        LeaseTerms.DEFAULT,
+        TermStart.NONE);
   }
 
   @Override
@@ -66,7 +69,8 @@ public record LogonReply(
         .writeInt(windowLimit)
         .writeInt(windowUsage)
         .write(progress)
-        .write(leaseTerms);
+        .write(leaseTerms)
+        .write(assigningTerm);
   }
 
   public static LogonReply decode(Decoder in) {
@@ -79,6 +83,7 @@ public record LogonReply(
         in.readInt(),
         in.readInt(),
         ShardProgress.decode(in),
-        LeaseTerms.decode(in));
+        LeaseTerms.decode(in),
+        TermStart.decode(in));
   }
 }
