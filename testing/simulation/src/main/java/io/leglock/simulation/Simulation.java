@@ -163,6 +163,8 @@ public final class Simulation {
     } else if (context.random().nextBoolean(0.25)) {
       new VenueClosures(cluster, workload, faults, liveness).runPhase();
       liveness.checkFullRecovery();
+    } else if (context.random().nextBoolean(0.25)) {
+      new DataLoss(cluster, workload, faults, liveness).runWithDeposedLeader();
     }
   }
 

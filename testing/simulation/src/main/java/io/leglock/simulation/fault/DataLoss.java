@@ -50,13 +50,22 @@ public final class DataLoss {
         List.of(
             this::restoreAllCoordinators,
             this::restoreAllCoordinators,
-            this::restoreWhileVenuesAreDown,
-            this::restoreWhileVenuesAreDown,
+            () -> restoreWhileVenuesAreDown(/* hasDeposedLeader= */ false),
+            () -> restoreWhileVenuesAreDown(/* hasDeposedLeader= */ false),
             this::damageSameRecord,
             this::damageAllGroupFiles,
             this::damageAllLogs);
+    runLoss(() -> random.pickElement(losses).get());
+  }
+
+  /** Like {@link #runPhase}, with a leader that outlasts the rollback of the other replicas. */
+  public void runWithDeposedLeader() {
+    runLoss(() -> restoreWhileVenuesAreDown(/* hasDeposedLeader= */ true));
+  }
+
+  private void runLoss(Supplier<List<Integer>> loss) {
     workload.sendRandomRequests();
-    List<Integer> damagedShards = random.pickElement(losses).get();
+    List<Integer> damagedShards = loss.get();
     faults.healCluster();
     for (int round = random.nextInt(2, 6); round > 0; round--) {
       if (random.nextBoolean()) {
@@ -91,9 +100,9 @@ public final class DataLoss {
    * Loses one trade, and perhaps a change of the open venues before it. Whichever venues are then
    * down, its ID must neither trade again nor read NOT_FOUND. One replica may lag and keep running.
    */
-  private List<Integer> restoreWhileVenuesAreDown() {
+  private List<Integer> restoreWhileVenuesAreDown(boolean hasDeposedLeader) {
     List<VenueProcess> venues = cluster.getVenues();
-    List<VenueProcess> oldOpenVenues = drawVenues(venues);
+    List<VenueProcess> oldOpenVenues = hasDeposedLeader ? venues : drawVenues(venues);
     liveness.awaitOpenVenues(oldOpenVenues);
     // Each earlier request ends, since a copy with an open group has its own known issue.
     context.scheduler().runFor(3_000 * MILLISECOND_NS);
@@ -102,7 +111,7 @@ public final class DataLoss {
     List<VenueProcess> openVenues = oldOpenVenues;
     Runnable reconnection = () -> {};
     // With fewer open venues, a lagging voter is a known issue.
-    if (openVenues.size() >= 3 && random.nextBoolean(0.4)) {
+    if (openVenues.size() >= 3 && hasDeposedLeader) {
       context.metrics().countEvent("loss_with_deposed_leader");
       CoordinatorProcess leader =
           cluster.getCoordinators().get(cluster.findLeaderStatus(shard).orElseThrow().node());
