@@ -62,3 +62,5 @@ Its slowest host listened seven times later than a local core, which halving doe
 
 `slow_restart_late_lock` passed its one run after these changes, and stays listed. One run of `restart-all`, on 16 cores with a load average of 64, failed with 20 late locks:
 its last node listened only 10.1 s after its start, and the locks ended 2 s after that. It was not repeated on a quiet machine.
+
+**The question for separate machines.** Do these changes end the restored locks in time on 300 one-core machines, whose tunnels share that core?
