@@ -64,5 +64,5 @@ not shown at the peak.
 
 - The tail has its own client thread and connections. That thread took 0.07 to 0.14 cores in each gateway above, and each poll costs the lane a read and a write.
   On a gateway thread's links, both would join writes that happen anyway.
-- A cursor outside the buffer costs a scan of all accounts from its position on. `FeedQuery` already carries the accounts, so an index by account can replace `FeedScan` behind it.
+- A cursor outside the buffer cost a scan of all accounts from its position on, until the [account index](account-history.md).
 - A gateway reads one page at a time from each shard, so a slow link bounds a catch-up to 256 KiB for each round trip and shard.
