@@ -21,7 +21,7 @@ A group is broken if one venue executed it and another released it.
 | 60% | 30 ms | 12,815 | 1,420 | 11.1% |
 | 80% | 40 ms | 10,717 | 1,078 | 10.1% |
 
-The product breaks none: see the [simulation's results](../docs/simulation.md#results).
+The product breaks none: see the [simulation's invariants](../docs/simulation.md#invariants).
 
 The widest margin gives up a quarter of the executions and barely lowers the share that breaks. A
 margin covers a CONFIRM that is a little late. It does nothing for one that is lost, or that waits
