@@ -10,7 +10,6 @@ cluster:
   replicaCount: 3
   spareCount: 0
   gatewayCount: 0
-  shardCount: 6
   lockTtlMs: 50
   tls: true
 

@@ -46,8 +46,8 @@ final class ClusterSizeOptions {
       names = "--shards",
       paramLabel = "N",
       description =
-          "Shards, fixed for the life of the cluster (default: nodes x lanes; with --hosts, 6"
-              + " or the node count if higher).")
+          "Shards, fixed for the life of the cluster (default: the node count, times --lanes if"
+              + " given; with --hosts, 6 or the node count if higher).")
   private @Nullable Integer shardCount;
 
   @Option(names = "--replicas", paramLabel = "N", description = "Replicas per shard (default: 3).")
@@ -56,7 +56,7 @@ final class ClusterSizeOptions {
   @Option(
       names = "--lanes",
       paramLabel = "N",
-      description = "Event loops per node (default: 2; with --hosts, 6).")
+      description = "Event loops per node (default: one per shard, up to 3; with --hosts, 6).")
   private @Nullable Integer laneCount;
 
   @Option(names = "--lock-ttl-ms", paramLabel = "MS", description = "Lock TTL (default: 50).")
@@ -97,15 +97,7 @@ final class ClusterSizeOptions {
       int coordinatorHostCount, int spareHostCount, int gatewayHostCount) {
     int defaultNodeCount = Math.max(ClusterSpec.DEFAULT_NODE_COUNT, coordinatorHostCount);
     ClusterSpec spec =
-        applyOptions(
-                new ClusterSpec()
-                    .setNodeCount(defaultNodeCount)
-                    .setShardCount(
-                        Math.max(
-                            ClusterSpec.HOST_LANE_COUNT,
-                            Objects.requireNonNullElse(nodeCount, defaultNodeCount))),
-                coordinatorHostCount)
-            .useHostLaneCount();
+        applyOptions(new ClusterSpec().setNodeCount(defaultNodeCount), coordinatorHostCount).useHostLayout();
     spec.setSpareCount(Objects.requireNonNullElse(spareCount, spareHostCount));
     return gatewayCount == null
         ? spec.setGatewayCount(Math.max(spec.getGatewayCount(), gatewayHostCount))

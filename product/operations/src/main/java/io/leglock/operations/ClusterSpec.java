@@ -18,19 +18,16 @@ public final class ClusterSpec {
   public static final int DEFAULT_NODE_COUNT = 3;
 
   /** With hosts of their own, nodes commit most with a thread for each replica. */
-  public static final int HOST_LANE_COUNT = 6;
+  private static final int HOST_LANE_COUNT = 6;
+
+  /** With a shard for each node, a leader keeps a lane to itself after a failover. */
+  private static final int MAX_LOCAL_LANE_COUNT = 3;
 
   int venueCount = 4;
   int nodeCount = DEFAULT_NODE_COUNT;
   int spareCount;
   @Nullable Integer spareTimeoutSeconds;
   int gatewayCount;
-
-  /**
-   * Nodes that share a machine commit most with few threads and logs; see journal/lane-count.md.
-   */
-  int laneCount = 2;
-
   int lockTtlMs = 50;
   int symbolCount = 1_000;
   int accountCount = 3_000;
@@ -40,7 +37,8 @@ public final class ClusterSpec {
   @Nullable Boolean tls;
   @Nullable String secret;
   @Nullable Markets markets;
-  private boolean hasExplicitLaneCount;
+  private boolean hasSeparateHosts;
+  private int laneCount;
   private int replicaCount;
   private int shardCount;
   private IntFunction<VenueConfig> venueSettings = venue -> createDefaultSettings();
@@ -93,13 +91,13 @@ public final class ClusterSpec {
   public ClusterSpec setLaneCount(int count) {
     requireRange("lane count", count, 1, ClusterConfig.MAX_LANE_COUNT);
     laneCount = count;
-    hasExplicitLaneCount = true;
     return this;
   }
 
-  /** Selects {@link #HOST_LANE_COUNT}, unless {@link #setLaneCount} was called. */
-  public ClusterSpec useHostLaneCount() {
-    return hasExplicitLaneCount ? this : setLaneCount(HOST_LANE_COUNT);
+  /** Selects the default counts of lanes and shards for nodes with machines of their own. */
+  public ClusterSpec useHostLayout() {
+    hasSeparateHosts = true;
+    return this;
   }
 
   /** The default gives each lane of each node one shard to lead. */
@@ -184,8 +182,21 @@ public final class ClusterSpec {
     return replicaCount == 0 ? Math.min(3, nodeCount) : replicaCount;
   }
 
-  int getShardCount() {
-    return shardCount == 0 ? nodeCount * laneCount : shardCount;
+  /** Nodes that share a machine commit most with few shards; see journal/lane-count.md. */
+  public int getShardCount() {
+    if (shardCount != 0) {
+      return shardCount;
+    }
+    return hasSeparateHosts
+        ? Math.max(HOST_LANE_COUNT, nodeCount)
+        : nodeCount * Math.max(1, laneCount);
+  }
+
+  public int getLaneCount() {
+    if (laneCount != 0) {
+      return laneCount;
+    }
+    return hasSeparateHosts ? HOST_LANE_COUNT : Math.min(MAX_LOCAL_LANE_COUNT, getShardCount());
   }
 
   VenueConfig getVenueConfig(int venue) {

@@ -65,8 +65,10 @@ public final class JvmOptions {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final String GC_THREADS = "-XX:ParallelGCThreads=" + Math.min(4, CORE_COUNT);
 
+  private static final String ONE_C2_THREAD = "-XX:CICompilerCount=2";
+
   /** A restarted node or gateway must take few cores from its neighbors. */
-  private static final String COMPILER_THREADS = "-XX:CICompilerCount=" + (CORE_COUNT >= 8 ? 4 : 2);
+  private static final String COMPILER_THREADS = CORE_COUNT >= 8 ? "-XX:CICompilerCount=4" : ONE_C2_THREAD;
 
   /**
    * The metaspace size avoids a full collection when late classes load. With the default tenuring
@@ -96,7 +98,7 @@ public final class JvmOptions {
   /** One C2 thread, with a third of the default work; see journal/jvm-options.md. */
   private static final List<String> CHEAP_COMPILATION =
       List.of(
-          "-XX:CICompilerCount=2",
+          ONE_C2_THREAD,
           "-XX:FreqInlineSize=100",
           "-XX:InlineSmallCode=600",
           "-XX:MaxInlineLevel=6");
@@ -212,10 +214,18 @@ public final class JvmOptions {
     return listOptions(process.getRole(), isBusyVenue ? BUSY_VENUE : quietOptions);
   }
 
-  /** Returns the options for a process that {@link LocalCluster} starts beside the others. */
-  static List<String> listLocalClusterOptions(ProcessConfig process, int coreCount) {
+  /**
+   * Returns the options for a process that {@link LocalCluster} starts beside the others. If they
+   * already serve, it compiles on one C2 thread, and so takes a third of the cores for three times
+   * as long; see journal/lane-count.md.
+   */
+  static List<String> listLocalClusterOptions(
+      ProcessConfig process, int coreCount, boolean isClusterRunning) {
     List<String> options = listProcessOptions(process);
     if (ProcessConfig.isLoopback(process.host())) {
+      if (isClusterRunning && process.isCoordinator() && options.remove(COMPILER_THREADS)) {
+        options.add(0, ONE_C2_THREAD);
+      }
       options.addAll(0, listSharedCoreOptions(process, coreCount));
     }
     return options;

@@ -14,6 +14,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -39,6 +40,9 @@ public final class LocalCluster implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MS = 1_000;
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration KILL_TIMEOUT = Duration.ofMinutes(1);
+
+  /** Nodes that start within this time of each other start together, before any load. */
+  private static final Duration JOINT_START_PERIOD = Duration.ofSeconds(20);
 
   private final ClusterDirectory directory;
   private final boolean ownsProcesses;
@@ -171,7 +175,11 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts a process unless it runs. It does not wait for readiness. */
   public void start(String name) {
-    getProcess(name).start(ownsProcesses ? watchdog : null);
+    Instant earlierTime = Instant.now().minus(JOINT_START_PERIOD);
+    boolean isClusterRunning =
+        config.coordinators().stream()
+            .anyMatch(node -> getProcess(node.name()).isRunningSince(earlierTime));
+    getProcess(name).start(ownsProcesses ? watchdog : null, isClusterRunning);
   }
 
   /**

@@ -31,7 +31,7 @@ public final class Provisioner {
   /** Provisions a cluster on free loopback ports. */
   public static ClusterConfig provisionLocal(ClusterDirectory directory, ClusterSpec spec) {
     int portCount =
-        (spec.nodeCount + spec.spareCount) * (spec.laneCount + 2)
+        (spec.nodeCount + spec.spareCount) * (spec.getLaneCount() + 2)
             + spec.venueCount * 2
             + spec.gatewayCount * 3;
     return provisionHosts(
@@ -51,11 +51,11 @@ public final class Provisioner {
     List<ProcessConfig> nodes = new ArrayList<>();
     for (Host host : assignEvenly(hosts, Host.Role.COORDINATOR, spec.nodeCount)) {
       String name = NameFormat.COORDINATOR.format(nodes.size());
-      nodes.add(createServer(name, host, ports, spec.laneCount, spec.fix));
+      nodes.add(createServer(name, host, ports, spec.getLaneCount(), spec.fix));
     }
     for (Host host : assignEvenly(hosts, selectRole(hosts, Host.Role.SPARE), spec.spareCount)) {
       String name = NameFormat.COORDINATOR.format(nodes.size());
-      nodes.add(createServer(name, host, ports, spec.laneCount, spec.fix).withSpare(true));
+      nodes.add(createServer(name, host, ports, spec.getLaneCount(), spec.fix).withSpare(true));
     }
     List<ProcessConfig> venues = new ArrayList<>();
     for (Host host : assignVenues(hosts, spec.venueCount)) {
@@ -68,7 +68,7 @@ public final class Provisioner {
     }
     List<ShardConfig> shards =
         PlacementPlanner.planNewCluster(
-            nodes, spec.laneCount, spec.getShardCount(), spec.getReplicaCount());
+            nodes, spec.getLaneCount(), spec.getShardCount(), spec.getReplicaCount());
     List<TokenConfig> tokens = new ArrayList<>();
     tokens.add(Tokens.issueAdminToken("admin", directory.getAdminTokenFile(), spec::createToken));
     Stream.concat(nodes.stream(), gateways.stream())
@@ -83,7 +83,7 @@ public final class Provisioner {
             ClusterVersions.SUPPORTED.max(),
             spec.createClusterId(),
             ClusterConfig.FIRST_REVISION,
-            spec.laneCount,
+            spec.getLaneCount(),
             spec.lockTtlMs,
             spec.spareTimeoutSeconds,
             spec.symbolCount,

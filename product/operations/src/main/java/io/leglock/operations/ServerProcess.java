@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -47,18 +48,26 @@ public final class ServerProcess {
    * Starts the process unless it runs.
    *
    * @param owner kills it when this JVM ends; if null, it runs on in its own session
+   * @param isClusterRunning whether the other nodes may be under load
    */
-  synchronized void start(@Nullable Watchdog owner) {
+  synchronized void start(@Nullable Watchdog owner, boolean isClusterRunning) {
     Path lockFile = directory.getPidFile(config.name()).resolveSibling(".lock");
-    FileLocks.callLocked(lockFile, () -> findHandle().orElseGet(() -> launchProcess(owner)));
+    FileLocks.callLocked(lockFile, () -> findHandle().orElseGet(() -> launchProcess(owner, isClusterRunning)));
   }
 
-  private ProcessHandle launchProcess(@Nullable Watchdog owner) {
+  synchronized boolean isRunningSince(Instant time) {
+    return findHandle()
+        .flatMap(handle -> handle.info().startInstant())
+        .filter(time::isAfter)
+        .isPresent();
+  }
+
+  private ProcessHandle launchProcess(@Nullable Watchdog owner, boolean isClusterRunning) {
     List<String> command = new ArrayList<>();
     if (owner == null) {
       command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "setsid" : "nohup");
     }
-    command.addAll(createCommand(owner != null));
+    command.addAll(createCommand(owner != null, isClusterRunning));
     command.addAll(List.of(directory.configFile().toString(), config.name()));
     Path logFile = directory.getLogFile(config.name());
     ProcessBuilder builder =
@@ -89,7 +98,7 @@ public final class ServerProcess {
   }
 
   /** The variable {@code LEGLOCK_V01_COMMAND} replaces the simulator of venue V01. */
-  private List<String> createCommand(boolean isOwned) {
+  private List<String> createCommand(boolean isOwned, boolean isClusterRunning) {
     String variable = "LEGLOCK_" + config.name() + "_COMMAND";
     String venueCommand = System.getenv(variable);
     if (config.isVenue() && venueCommand != null && !venueCommand.isBlank()) {
@@ -103,7 +112,7 @@ public final class ServerProcess {
     }
     List<String> command =
         installation.createJavaCommand(
-            JvmOptions.listLocalClusterOptions(config, Runtime.getRuntime().availableProcessors()));
+            JvmOptions.listLocalClusterOptions(config, Runtime.getRuntime().availableProcessors(), isClusterRunning));
     if (isOwned) {
       // Covers a parent that dies before the watchdog has this PID.
       command.add("-D" + ServerRunner.OWNER_PID_PROPERTY + "=" + ProcessHandle.current().pid());

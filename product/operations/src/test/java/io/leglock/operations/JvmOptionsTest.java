@@ -33,9 +33,17 @@ class JvmOptionsTest {
   void addsCompilerOptionsOnlyForALoopbackClusterOnFewCores(
       String name, String host, int coreCount, boolean expected) throws Exception {
     ProcessConfig process = new ProcessConfig(name, host, 1, 2, 0, null, false, null, null);
-    List<String> options = JvmOptions.listLocalClusterOptions(process, coreCount);
+    List<String> options = JvmOptions.listLocalClusterOptions(process, coreCount, /* isClusterRunning= */ false);
     assertThat(options.size() > JvmOptions.listProcessOptions(process).size()).isEqualTo(expected);
     assertJvmStarts(options);
+  }
+
+  @Test
+  void nodeThatJoinsARunningLoopbackClusterHasOneC2Thread() {
+    ProcessConfig node = new ProcessConfig("C0", "127.0.0.1", 1, 2, 0, null, false, null, null);
+    assertThat(JvmOptions.listLocalClusterOptions(node, 32, /* isClusterRunning= */ true))
+        .filteredOn(option -> option.contains("CICompilerCount"))
+        .containsExactly("-XX:CICompilerCount=2");
   }
 
   private static void assertJvmStarts(List<String> options) throws Exception {

@@ -27,9 +27,18 @@ class ProvisionerTest {
   @TempDir Path root;
 
   @Test
-  void hostLaneCountReplacesOnlyTheDefault() {
-    assertThat(new ClusterSpec().useHostLaneCount().laneCount).isEqualTo(6);
-    assertThat(new ClusterSpec().setLaneCount(2).useHostLaneCount().laneCount).isEqualTo(2);
+  void defaultLayoutFillsInOnlyTheAbsentCounts() {
+    assertLayout(new ClusterSpec(), 3, 3);
+    assertLayout(new ClusterSpec().setNodeCount(1), 1, 1);
+    assertLayout(new ClusterSpec().setLaneCount(2), 6, 2);
+    assertLayout(new ClusterSpec().setShardCount(6), 6, 3);
+    assertLayout(new ClusterSpec().useHostLayout(), 6, 6);
+    assertLayout(new ClusterSpec().setNodeCount(9).setLaneCount(2).useHostLayout(), 9, 2);
+  }
+
+  private static void assertLayout(ClusterSpec spec, int shardCount, int laneCount) {
+    assertThat(spec.getShardCount()).isEqualTo(shardCount);
+    assertThat(spec.getLaneCount()).isEqualTo(laneCount);
   }
 
   @Test

@@ -121,7 +121,7 @@ public record RunHosts(
     ClusterDirectory directory = new ClusterDirectory(root);
     Provisioner.provisionOwnHost(
         directory,
-        spec.useHostLaneCount(),
+        spec.useHostLayout(),
         hosts,
         basePort + Port.FIRST_PROCESS.offset,
         getName(),

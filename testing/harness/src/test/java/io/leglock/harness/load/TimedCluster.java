@@ -5,7 +5,7 @@ import io.leglock.client.ClientSettings;
 import io.leglock.coordinator.CoordinatorLane;
 import io.leglock.coordinator.ShardSettings;
 import io.leglock.harness.scenario.Scenario;
-import io.leglock.operations.ClusterSpec;
+import io.leglock.harness.run.ScenarioRunner;
 import io.leglock.participant.ParticipantSettings;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountRange;
@@ -114,7 +114,8 @@ final class TimedCluster {
   private static Topology createTopology(Scenario scenario) {
     int nodeCount = scenario.cluster().nodeCount();
     List<ShardPlacement> shards = new ArrayList<>();
-    for (int shard = 0; shard < scenario.cluster().shardCount(); shard++) {
+    int shardCount = ScenarioRunner.createSpec(scenario).useHostLayout().getShardCount();
+    for (int shard = 0; shard < shardCount; shard++) {
       List<Integer> nodes =
           IntStream.range(shard, shard + scenario.cluster().replicaCount())
               .mapToObj(index -> index % nodeCount)
@@ -133,7 +134,7 @@ final class TimedCluster {
 
   /** Each actor has a core of its own, as on many hosts. */
   private static int getLaneCount(Scenario scenario) {
-    return Objects.requireNonNullElse(scenario.cluster().laneCount(), ClusterSpec.HOST_LANE_COUNT);
+    return ScenarioRunner.createSpec(scenario).useHostLayout().getLaneCount();
   }
 
   private <A extends Actor> A startActor(
