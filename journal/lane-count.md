@@ -24,7 +24,7 @@ The one quiet run was `peak` on six shards and two lanes, with no warm-up period
 - **Each node still has a thread for each of its two leaders,** at 25,000 groups/s. Three shards put 50,000 on one thread, which is its limit on this machine.
 - **What six shards still cost against three:** a node's two leaders write to the venues at different times, and each shard syncs its own archive.
 
-## Decision
+## The first decision
 
 Scenarios no longer set a lane count, so they get what users get: six shards, on two lanes on one machine and on six with `--hosts`. No default of the product changed, and so no port or stored layout did.
 Six lanes stay for separate hosts, where they [committed more](packet-rate.md#shards-and-lanes), and where six leaders need a core each at four times the peak.
@@ -32,3 +32,40 @@ Six lanes stay for separate hosts, where they [committed more](packet-rate.md#sh
 **Open:** the layouts have not been ranked by their commit ratio on a quiet machine, nor with faults. After a node's crash, one lane of each survivor has two leaders until the node returns.
 
 **Not built:** twelve shards, with a lane's leaders proposing together. They would share every packet and log sync, but not the archives' syncs, which are already 0.3 cores with six.
+
+## With faults, on quiet machines
+
+`full-size` for 30 s, with its faults, on 32 EPYC cores that ran nothing else. Every audit passed. A cell is percent committed; p50 / p99 in ms. Each column is one machine and build, and its runs are single.
+Three runs that lost 5.7 to 14.6 cores to steal committed 1, 5 and 39%, and are omitted.
+
+| Shards, lanes | 777aefb6 | With successors on free lanes, and a venue tick of 6 ms | With the bounded wait, direct reads and an adaptive tick |
+|---|---|---|---|
+| 6, 2 | 69.3; 77 / 721 | | 72.8; 82 / 640 |
+| 6, 3 | 80.9; 79 / 709 | | |
+| 6, 3, with one C2 thread | | 71.9; 100 / 997 | 78.2; 85 / 758 |
+| 6, 3, with compilers under `SCHED_IDLE` | | 71.4; 98 / 952 | |
+| 6, 6 | 72.0; 96 / 829 | | |
+| **3, 3** | **91.0; 65 / 554** | | **82.6; 67 / 562** |
+| **3, 3, with one C2 thread** | | | **94.1; 61 / 302** |
+
+### Why the rate stayed low after a failover
+
+Each thread's running and waiting time, second by second, showed four causes.
+
+1. **Two leaders on one lane.** A leader's lane is full at about 50,000 groups/s, and at less with two leaders, since each has its own entries. Two lanes cannot avoid that. With three, the placement chose the worst successor
+   for both of a node's shards. It now prefers the node whose lane has no leader.
+2. **An overload kept a leadership from returning.** The rule that an overload is no reason to leave a node also stopped the return to the preferred one, and each new overload renewed it. One run had three leaders on one lane
+   before its first fault, and committed 79% there.
+3. **The restarted node takes 3 to 4 cores for 10 s:** 2.5 to 3 for its compilers, and 0.9 for its warm-up. With one C2 thread the compilers take 1 core for over 20 s. Seconds 11 to 14 then committed 93, 81, 88 and 95%,
+   against 67, 30, 25 and 51%. Under `SCHED_IDLE` the compilers starved, and the node's lanes were still full 8 s after its start.
+4. **The machine is full at 23 to 25 of its 32 cores.** A lane waits 0.1 to 0.35 of the time for a core while 5 to 7 are idle. Six leaders need 0.5 to 2.5 cores more than three. No single thread is then full, so admission
+   refuses late, and 4 to 14% of the groups lose their lease.
+
+**Wrong guess: six lanes would be best after a failover,** since no lane would be full. They were worst before it.
+
+### Decision
+
+On one machine the default is **one shard for each node, on three lanes,** for `cluster up` and for the scenarios. A node that starts beside a running loopback cluster gets one C2 thread.
+The cost is that such a cluster cannot exceed about 150,000 groups/s, which six shards did not on 32 cores either (135,000 to 164,000).
+
+Separate hosts keep six shards on six lanes. Four times the peak needs twelve, but there [packets are the limit](scaling-curve.md), and twelve shards on three nodes have not been run.

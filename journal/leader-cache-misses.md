@@ -70,3 +70,19 @@ Reusing one throwaway cluster for 100 rounds (`reused-warm-up.patch`) should hav
 
 **The targets of 6 µs, of 25 µs for all coordinators, and of 150,000 groups/s on one shard are not met.** No method has over 4% of the lane. A group is visited about ten times, milliseconds apart, and each visit waits for memory.
 The sockets cost a node about 23 µs for each packet, and each log entry sends one to every venue.
+
+## A second search
+
+One shard alone, offered 90,000 groups/s on 16 cores, committed 54,000 and 73,000 in two runs, and all 90,000 while the host's other tenants were quiet. `LeaderBenchmark` varied with them, from 6.5 to 12 µs.
+On that host a dependent load takes 23 ns within 2 MiB, and 160 ns from 4 MiB on, so the shared cache holds nothing for long.
+
+| Guess | Measurement |
+|---|---|
+| The lane runs code of the C1 compiler | 2% of its samples are in such code |
+| It loses its cache when it moves between cores | A full lane moves about 15 times a second. A core of its own, switched every 3 s, changed nothing. |
+| A few loads take most of the time | In process, the hottest instruction has 2.6% (the index's filter), the first 100 have 41% without the harness's wake-ups, and the first 1,000 have 66% |
+| C2 bloats the short loops | No unrolling: 0.97 (0.91 to 1.08). No loop optimizations: 1.00. |
+| G1's write barrier on the reused views | The parallel collector: 0.97 (0.82 to 1.07) |
+| Less inlining would make a restart cheap | It takes 0.37 of the compiler's time, and 1.14 of the leader's (1.03 to 1.29) |
+
+Nothing was kept. The ratios are of 60 alternating rounds in separate JVMs, on loaded cores. One CONFIRM or RESOLVED for many groups was again not built: a venue throttles and delays each message by itself.
