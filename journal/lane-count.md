@@ -68,4 +68,18 @@ Each thread's running and waiting time, second by second, showed four causes.
 On one machine the default is **one shard for each node, on three lanes,** for `cluster up` and for the scenarios. A node that starts beside a running loopback cluster gets one C2 thread.
 The cost is that such a cluster cannot exceed about 150,000 groups/s, which six shards did not on 32 cores either (135,000 to 164,000).
 
+With these defaults, and after a fix of the load generator's deoptimization at a gateway's crash, on a fourth machine and in this order. Every audit passed, with at most 0.2 cores of steal.
+
+| `full-size`, 30 s | Whole run | Outside the faults | Refused; lease expired |
+|---|---|---|---|
+| **Defaults** | **96.1; 62 / 261** | 98.9; 60 / 114 | 2.9%; 0.7% |
+| Twice the target of the leader's standing delay | 98.2; 65 / 325 | 99.4; 62 / 172 | 0.2%; 1.1% |
+| **Defaults** | **97.8; 59 / 262** | 99.2; 57 / 116 | 1.4%; 0.5% |
+| Twice the target | 94.3; 67 / 648 | 97.2; 63 / 322 | 2.5%; 2.6% |
+| Skeleton, without faults | 99.9; 40 / 68 | | |
+
+The higher target turns refusals into expired leases and waits, with no clear gain, so it was not kept. The rate is now back at 100% within a second of a failover.
+**What stands in the way of 99%:** each leader's lane runs for 0.88 of a core and waits for 0.07, so it cannot work off a backlog. The losses are in the three seconds in which the node
+starts again (26 and 49 points of a second's load), at the gateway's crash (17 and 18), and at the two failovers. A log entry takes 4.3 to 5.2 ms, about one and a half iterations of the full lane.
+
 Separate hosts keep six shards on six lanes. Four times the peak needs twelve, but there [packets are the limit](scaling-curve.md), and twelve shards on three nodes have not been run.
