@@ -97,7 +97,8 @@ final class ClusterSizeOptions {
       int coordinatorHostCount, int spareHostCount, int gatewayHostCount) {
     int defaultNodeCount = Math.max(ClusterSpec.DEFAULT_NODE_COUNT, coordinatorHostCount);
     ClusterSpec spec =
-        applyOptions(new ClusterSpec().setNodeCount(defaultNodeCount), coordinatorHostCount).useHostLayout();
+        applyOptions(new ClusterSpec().setNodeCount(defaultNodeCount), coordinatorHostCount)
+            .useHostLayout();
     spec.setSpareCount(Objects.requireNonNullElse(spareCount, spareHostCount));
     return gatewayCount == null
         ? spec.setGatewayCount(Math.max(spec.getGatewayCount(), gatewayHostCount))

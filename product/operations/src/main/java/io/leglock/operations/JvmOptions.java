@@ -68,7 +68,8 @@ public final class JvmOptions {
   private static final String ONE_C2_THREAD = "-XX:CICompilerCount=2";
 
   /** A restarted node or gateway must take few cores from its neighbors. */
-  private static final String COMPILER_THREADS = CORE_COUNT >= 8 ? "-XX:CICompilerCount=4" : ONE_C2_THREAD;
+  private static final String COMPILER_THREADS =
+      CORE_COUNT >= 8 ? "-XX:CICompilerCount=4" : ONE_C2_THREAD;
 
   /**
    * The metaspace size avoids a full collection when late classes load. With the default tenuring

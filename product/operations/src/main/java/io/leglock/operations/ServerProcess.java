@@ -52,7 +52,8 @@ public final class ServerProcess {
    */
   synchronized void start(@Nullable Watchdog owner, boolean isClusterRunning) {
     Path lockFile = directory.getPidFile(config.name()).resolveSibling(".lock");
-    FileLocks.callLocked(lockFile, () -> findHandle().orElseGet(() -> launchProcess(owner, isClusterRunning)));
+    FileLocks.callLocked(
+        lockFile, () -> findHandle().orElseGet(() -> launchProcess(owner, isClusterRunning)));
   }
 
   synchronized boolean isRunningSince(Instant time) {
@@ -112,7 +113,8 @@ public final class ServerProcess {
     }
     List<String> command =
         installation.createJavaCommand(
-            JvmOptions.listLocalClusterOptions(config, Runtime.getRuntime().availableProcessors(), isClusterRunning));
+            JvmOptions.listLocalClusterOptions(
+                config, Runtime.getRuntime().availableProcessors(), isClusterRunning));
     if (isOwned) {
       // Covers a parent that dies before the watchdog has this PID.
       command.add("-D" + ServerRunner.OWNER_PID_PROPERTY + "=" + ProcessHandle.current().pid());

@@ -33,7 +33,8 @@ class JvmOptionsTest {
   void addsCompilerOptionsOnlyForALoopbackClusterOnFewCores(
       String name, String host, int coreCount, boolean expected) throws Exception {
     ProcessConfig process = new ProcessConfig(name, host, 1, 2, 0, null, false, null, null);
-    List<String> options = JvmOptions.listLocalClusterOptions(process, coreCount, /* isClusterRunning= */ false);
+    List<String> options =
+        JvmOptions.listLocalClusterOptions(process, coreCount, /* isClusterRunning= */ false);
     assertThat(options.size() > JvmOptions.listProcessOptions(process).size()).isEqualTo(expected);
     assertJvmStarts(options);
   }
