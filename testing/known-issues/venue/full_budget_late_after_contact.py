@@ -34,7 +34,7 @@ def send_pipelined_groups(cluster: Cluster, prefix: str, group_count: int) -> li
 
 
 def check_deadline(cluster: Cluster, is_control: bool) -> tuple[bool, str, str]:
-    cluster.start_cluster("--venues", "2", "--fault-control", "--lock-ttl-ms", str(TTL_MS))
+    cluster.start_cluster("--venues", "2", "--lanes", "2", "--fault-control", "--lock-ttl-ms", str(TTL_MS))
     cluster.apply_venue_settings({name: {"throttle": {"sessionCount": 96, "windowLimit": WINDOW_LIMIT}} for name in VENUES})
     for round_index in range(3):
         connections = send_pipelined_groups(cluster, f"warm-up-{round_index}", 4 * WINDOW_LIMIT)

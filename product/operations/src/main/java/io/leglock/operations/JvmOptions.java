@@ -224,7 +224,10 @@ public final class JvmOptions {
       ProcessConfig process, int coreCount, boolean isClusterRunning) {
     List<String> options = listProcessOptions(process);
     if (ProcessConfig.isLoopback(process.host())) {
-      if (isClusterRunning && process.isCoordinator() && options.remove(COMPILER_THREADS)) {
+      if (isClusterRunning
+          && process.isCoordinator()
+          && !JvmOverrides.readOptions("LEGLOCK_COORDINATOR_OPTIONS").contains(COMPILER_THREADS)
+          && options.remove(COMPILER_THREADS)) {
         options.add(0, ONE_C2_THREAD);
       }
       options.addAll(0, listSharedCoreOptions(process, coreCount));
