@@ -137,9 +137,13 @@ public record BackupWriter(
       RecoveryReply state = states.get(shard);
       ShardPart part = previous.shards().get(shard);
       boolean isRecovered = state.feedOffset() != part.feedOffset() && state.feedOffset() != 0;
-      if (!isRecovered
-          && (!includesHistory(state, part.history())
-              || state.nextPosition() < part.endPosition())) {
+      // A rollback to an earlier recovery also changes feedOffset, but undoes a sequence gap.
+      boolean continuesLink =
+          isRecovered
+              ? state.nextSequence() >= part.pendingSequence()
+              : includesHistory(state, part.history())
+                  && state.nextPosition() >= part.endPosition();
+      if (!continuesLink) {
         throw new ClusterException(
             ("shard %d does not continue link %d, as after a rollback of the nodes: run"
                     + " `leglock recover --backup %s`. If nothing is lost, give a new directory")

@@ -118,6 +118,25 @@ class BackupChainTest {
         .hasMessageContaining("shard 0 does not continue link 3");
   }
 
+  /**
+   * Both clusters have one seed, so {@code target} equals {@code source} between its recoveries.
+   */
+  @Test
+  void savesNoFullLinkAfterARollbackToAnEarlierRecovery() throws IOException {
+    source.recoverShards(null);
+    target.recoverShards(null);
+    source.appendLock(0, 0, createGroup("later", 0), EntryType.EXECUTED);
+    source.recoverShards(null);
+    Backup backup = source.saveBackup();
+
+    assertThatThrownBy(() -> RecoveryFixture.saveBackup(chain, target.shards))
+        .hasMessageContaining("shard 0 does not continue link 1");
+    assertThat(listIds(openBackup(chain))).containsExactly("later");
+
+    target.recoverShards(backup, 0);
+    assertThat(listIds(RecoveryFixture.saveBackup(chain, target.shards))).containsExactly("later");
+  }
+
   @Test
   void savesNoLinkAcrossARecovery() {
     source.commitGroup(0, DATED_GROUP);
