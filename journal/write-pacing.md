@@ -54,3 +54,7 @@ fewer shards raise each link's rate, and save more than a longer bound would.
 ## Not measured
 
 No variant ran at 150,000 groups/s, or on separate machines. The emulated overlay spends no CPU on a packet, and a real one does.
+
+## Later
+
+On separate machines a whole round trip [gained](scaling-curve.md#spacing-writes-further), and replaced half of one.
