@@ -85,3 +85,45 @@ In the two seconds after the crash, 38 and 49% committed, although only a quarte
 | `FeedTail.confirmQueries`, `VenueTraffic.addSample`, `Admission.onWaitEnd`, `ClientConnections.findReplicaOrRedirect` | Node | A method of its own |
 
 A recording of all 48 processes at full size had the last two and `Request`, and 17 sites with one or two traps each, mostly in the JDK and Netty. No venue trapped. No test finds the next such site.
+
+`full-size` with three shards on three lanes ran for 30 s, alternately without and with these fixes and the gateways' warm-up below. **No quiet host was to be had,** so these are all the runs, and only the last column shows a gain.
+
+| Pair | Build | Cores of steal | Committed; p50 / p99 ms | Committed in the three seconds from the gateway's crash |
+|---|---|---|---|---|
+| 1 | Before | 8.9 | 28.7%; 178 / 1,003 | 25% |
+| | After | 7.3 | 45.0%; 152 / 691 | 46% |
+| 2 | Before | 8.5 | 38.8%; 161 / 831 | 22% |
+| | After | 5.8 | 61.9%; 129 / 693 | 51% |
+| 3 | Before | 6.2 | 61.5%; 124 / 646 | 31% |
+| | After | 6.8 | 53.3%; 142 / 716 | 42% |
+| Earlier, with four of the seven fixes | Before | 13.3 | 1.3%; 472 / 1,681 | 2% |
+| | After | 6.2 | 43.7%; 153 / 794 | 28% |
+
+The run with the JFR recording committed 60.3%. The only run with its faults on a quiet host had the first, higher thresholds of the tick, six shards on two lanes and none of these fixes: 82.2% at 76 / 634 ms.
+
+## The first seconds
+
+With no warm-up period, `full-size` committed 6, 7, 15, 34, 67 and 83% in its first seconds. Nodes and venues compile while they are idle, but gateway processes did not.
+They now run the nodes' `IdleWarmUp`, with a throwaway client and gateway on real sockets. That was [rejected before](gateway-crash.md), since a restarted gateway cannot tell an idle cluster from a busy one.
+It need not: the first returning clients end the warm-up. The warm-up's sockets also no longer space their writes, which had bounded its speed.
+
+| One gateway, 22,000 groups/s on eight shared cores, one run each | Before | After |
+|---|---|---|
+| The gateway's C2, CPU seconds in the first 3.2 s | 4.1 | 0.3 |
+| The load generator's; the three nodes' | 4.7; 1.8 | 4.1; 3.1 |
+| A venue's warm-up, s | 20 | 7 to 10 |
+| Committed in 6 s | 34% | 32% |
+
+**The target of 95% is missed, and no gain in commits is shown.** At full size, with 4.2 cores of steal, the first seconds committed 4, 11, 23 and 42%. The load generator is still cold, and the nodes' and gateways'
+warm-ups end at their 20 s limit. The next step is a warm-up of the generator, without which the figure mostly measures the generator's compiler.
+
+## Other targets
+
+One run each, without steal.
+
+| | Result | Target |
+|---|---|---|
+| `hot-venue`, 10 s | 95.1% at 54 / 78 ms. Locked liquidity is 88% of the losses. | 97% |
+| The hop of Java at 50,000/s: added p50; p99 | 1.1; 2.4 ms | 1; 3 ms |
+| HTTP at 20,000/s | 0.8; 0.6 ms | The same |
+| FIX at 20,000/s | 1.1; 4.8 ms | The same |
