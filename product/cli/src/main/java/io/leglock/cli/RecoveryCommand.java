@@ -171,7 +171,7 @@ abstract class RecoveryCommand implements Callable<Integer> {
         return super.call();
       }
       if (GzipBackup.isStoredIn(backupDirectory)) {
-        openBackup(backupDirectory);
+        ((GzipBackup) openBackup(backupDirectory)).verifyConfig();
         System.err.println("The backup is whole.");
       } else {
         // A host that only stores backups has no cluster directory.

@@ -87,6 +87,18 @@ class UpgradeEndToEndTest {
    * In the fixture of 635c7052, an idle venue has a later watermark than the two that were paused.
    * That release also calls their ledgers incomplete, which is a known issue.
    */
+  @Test
+  void verifiesTheConfigAndMarketsOfAnEarlierBackup() throws IOException {
+    extractFixture("635c7052");
+    Path backup = root.resolve("expected/backup");
+    cluster.runCommand("backup --verify", backup.toString());
+
+    IoUtil.delete(backup.resolve("markets").toFile(), false);
+    cluster.assertCommandError("backup --verify " + backup, backup.resolve("markets").toString());
+    Files.writeString(backup.resolve("config"), "truncated");
+    cluster.assertCommandError("backup --verify " + backup, backup.resolve("config").toString());
+  }
+
   @ParameterizedTest
   @CsvSource({
     "8d38d42, recover",

@@ -7,6 +7,7 @@ import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.message.client.HistoryPath;
 import io.leglock.protocol.message.client.ShardControls;
+import io.leglock.runtime.config.MarketDirectory;
 import io.leglock.runtime.control.RecordFile;
 import io.leglock.storage.disk.DurableFiles;
 import java.io.DataInputStream;
@@ -44,6 +45,22 @@ public record GzipBackup(Path directory, String clusterId) implements Backup {
         ParallelTasks.CORE_COUNT,
         shard -> backup.readShard(shard, groups -> {}));
     return backup;
+  }
+
+  /** Throws if the config or one of its market tables is damaged. Version 1 has neither. */
+  public void verifyConfig() {
+    List<String> hashes =
+        RecordFile.ofDirectory(directory)
+            .readRecord(clusterId)
+            .map(stored -> stored.config().toCatalog().manifest().listHashes().stream().toList())
+            .orElse(List.of());
+    MarketDirectory tables = MarketDirectory.ofParent(directory);
+    for (String hash : hashes) {
+      if (tables.findTable(hash) == null) {
+        throw new ClusterException(
+            "cannot read %s: it is missing or damaged".formatted(tables.path().resolve(hash)));
+      }
+    }
   }
 
   @Override
