@@ -26,14 +26,17 @@ final class TlsAcceptor extends AbstractSniHandler<Boolean> {
 
   @Override
   protected Future<Boolean> lookup(ChannelHandlerContext context, @Nullable String serverName) {
+    Promise<Boolean> turn = context.executor().newPromise();
     if (tls.isMemberName(serverName)) {
-      return context.executor().newSucceededFuture(true);
+      // The task runs after this read has seen a close. Key exchanges for dialers that timed out in
+      // the accept queue would make the later ones time out too.
+      context.executor().execute(() -> turn.setSuccess(true));
+      return turn;
     }
     if (!queueAdmission.getAsBoolean()) {
       return context.executor().newSucceededFuture(false);
     }
     context.channel().config().setAutoRead(false);
-    Promise<Boolean> turn = context.executor().newPromise();
     HandshakeThreads.PROCESS.queueClientHandshake(context.executor(), () -> turn.setSuccess(true));
     return turn;
   }
