@@ -2,6 +2,7 @@ package io.leglock.client;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.actor.SearchPacer;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.message.client.LeaderNotice;
 import io.leglock.protocol.message.client.Redirect;
@@ -56,6 +57,9 @@ final class ShardLinks extends Links {
   private final Backoff backoff;
   private final Tunnels tunnels;
   private final BiConsumer<NodeLink, Long> lossListener;
+  private final SearchPacer searchPacer = new SearchPacer();
+  private final SearchPacer seedPacer = new SearchPacer();
+  private int dueSeedCount;
   private int nextRelayIndex;
   private long watchEndNs = Long.MIN_VALUE;
   private long nextWatchNs;
@@ -272,7 +276,6 @@ final class ShardLinks extends Links {
     if (nowNs >= nextHelloNs) {
       nextHelloNs = Actor.NO_DEADLINE;
       boolean needsSeeds = !isReady();
-      int silentSeedCount = 0;
       boolean hasSilentReplica = false;
       for (NodeLink link : links.values()) {
         if (link.hostsReplica
@@ -282,18 +285,20 @@ final class ShardLinks extends Links {
           if (nowNs >= link.nextHelloNs) {
             repeatHello(link, nowNs);
             if (link.isSeed && link.unansweredHelloCount == HELLOS_BEFORE_NEXT_SEED) {
-              silentSeedCount++;
+              dueSeedCount++;
             }
             hasSilentReplica |= link.hostsReplica && isSilent(link);
           }
           nextHelloNs = Math.min(nextHelloNs, link.nextHelloNs);
         }
       }
-      for (int count = 0; count < silentSeedCount; count++) {
+      // A seed's node is unknown, so it is paced under its position in the list.
+      while (needsSeeds && dueSeedCount > 0 && seedPacer.tryAddNode(untriedSeeds.size(), nowNs)) {
+        dueSeedCount--;
         addNextSeed();
       }
       if (hasSilentReplica && topology != null) {
-        searchForLeaders(topology);
+        searchForLeaders(topology, nowNs);
       }
     }
     return isWatching ? Math.min(nextHelloNs, nextWatchNs) : nextHelloNs;
@@ -384,13 +389,15 @@ final class ShardLinks extends Links {
    * A shard that moves to nodes which are down still has its former leader, which announces itself
    * after a Hello.
    */
-  private void searchForLeaders(Topology current) {
+  private void searchForLeaders(Topology current, long nowNs) {
     int nodeCount = current.coordinators().size();
     for (int shard : connectedShards.stream().toArray()) {
       if (routes.get(shard).getReplicas().stream().allMatch(ShardLinks::isSilent)) {
         for (int count = 0; count < Math.min(nodeCount, SEARCHED_NODES_PER_ROUND); count++) {
           NodeLink link = getReplicaLink(shard, (nextSearchedNode + count) % nodeCount);
-          if (!link.isReady && !link.hostsReplica) {
+          if (!link.isReady
+              && !link.hostsReplica
+              && searchPacer.tryAddNode(link.address.index(), nowNs)) {
             // Unlike probeLink, this keeps the backoff of a node that is down.
             link.isRequested = true;
             nextHelloNs = Math.min(nextHelloNs, link.nextHelloNs);

@@ -1,6 +1,7 @@
 package io.leglock.runtime.control;
 
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.actor.SearchPacer;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -23,6 +24,7 @@ final class ConfigFollower {
   private final ConfigContext context;
   private final ConfigStore store;
   private final boolean isVenue;
+  private final SearchPacer searchPacer = new SearchPacer();
   private long lastRoundNs;
 
   ConfigFollower(ConfigContext context) {
@@ -81,10 +83,11 @@ final class ConfigFollower {
     lease.findGrantingNode().ifPresent(targets::add);
     if (nowNs >= getSearchStartNs()) {
       // The known placement may name only nodes that are gone.
-      targets.add(context.selectRandomNode());
+      Set<Integer> candidates = new TreeSet<>(Set.of(context.selectRandomNode()));
       if (!isVenue) {
-        targets.addAll(context.selectRandom(store.getTopology().shards()).nodes());
+        candidates.addAll(context.selectRandom(store.getTopology().shards()).nodes());
       }
+      candidates.stream().filter(node -> searchPacer.tryAddNode(node, nowNs)).forEach(targets::add);
       if (context.isNode()) {
         targets.addAll(context.listPeers(context.self().index()));
         targets.addAll(logNodes);
