@@ -50,6 +50,8 @@ final class Election {
   private boolean isPreVoting;
   private int disconnectedNode = -1;
   private long disconnectNs;
+  private long electionStartTick;
+  private long voteDelayTicks;
 
   /** A pre-vote from a replica that lost the leader before this one did. */
   private @Nullable PreVote earlyPreVote;
@@ -192,6 +194,9 @@ final class Election {
       if (reply.isPastColdStart() && reply.term() == core.getTerm()) {
         continuousVoters.add(voter);
       }
+      if (core.isCandidate()) {
+        voteDelayTicks = clock.getTick() - electionStartTick;
+      }
       core.countVote(voter, reply.term());
     }
   }
@@ -213,6 +218,11 @@ final class Election {
     }
   }
 
+  /** Returns how long the last counted vote took, which includes a round trip to its voter. */
+  long getVoteDelayTicks() {
+    return voteDelayTicks;
+  }
+
   boolean hasContinuousMajority() {
     return core.hasQuorum(continuousVoters::contains);
   }
@@ -225,6 +235,7 @@ final class Election {
   }
 
   private void startElection() {
+    electionStartTick = clock.getTick();
     continuousVoters.clear();
     if (machine.isPastColdStart()) {
       continuousVoters.add(context.getNode());

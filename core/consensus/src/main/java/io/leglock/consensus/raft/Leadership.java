@@ -183,9 +183,15 @@ final class Leadership {
         >= (isRequired ? REQUIRED_TRANSFER_TIMEOUT_NS : TRANSFER_TIMEOUT_NS);
   }
 
-  /** Returns whether a majority answered within the timeout. Learners do not count. */
-  boolean hasQuorumContact() {
-    long timeoutTicks = context.clock().getTimeoutTicks() + STEP_DOWN_MARGIN_TICKS;
+  /**
+   * Returns whether a majority answered within the timeout. Learners do not count. The first
+   * replies of a term take a round trip, so until its first commit {@code voteDelayTicks} is added.
+   */
+  boolean hasQuorumContact(long voteDelayTicks) {
+    long timeoutTicks =
+        context.clock().getTimeoutTicks()
+            + STEP_DOWN_MARGIN_TICKS
+            + (isAnnounced() ? 0 : voteDelayTicks);
     return hasMajorityWith(link -> link.getSilentTicks() < timeoutTicks);
   }
 

@@ -334,7 +334,7 @@ final class RaftReplica implements Replica {
     long unneededIndex = current == null ? appliedIndex : current.findUnneededIndex();
     entries.trim(
         unneededIndex - context.settings().retainedEntryCount(), appliedIndex, maxRetainedBytes);
-    if (current != null && current.hasQuorumContact()) {
+    if (current != null && current.hasQuorumContact(election.getVoteDelayTicks())) {
       election.onLeaderContact();
       current.onTick(desiredNodes, machine.performsHandover());
     } else if (current != null) {

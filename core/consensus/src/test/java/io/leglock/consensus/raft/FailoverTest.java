@@ -78,6 +78,23 @@ class FailoverTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {200, 300, 500})
+  void survivorsWithARoundTripAboveTheTimeoutElectALeader(int roundTripMs) {
+    for (int seed = 0; seed < 10; seed++) {
+      SimulatedCluster group = new SimulatedCluster(seed, 3, 3, 1);
+      group.startAll();
+      group.awaitConvergence();
+      group.getNode(group.listNodesLeaderFirst().get(0)).kill();
+      group.setRoundTripMs(roundTripMs);
+
+      assertThat(group.awaitNewLeader()).as("seed %d", seed).isLessThan(15_000);
+      int committedCount = group.getHistory(0).getSize();
+      group.runFor(3000);
+      assertThat(group.getHistory(0).getSize()).as("seed %d", seed).isGreaterThan(committedCount);
+    }
+  }
+
   @Test
   void diskStallOfBothFollowersCausesNoElection() {
     for (int round = 0; round < 10; round++) {
