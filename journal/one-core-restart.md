@@ -64,3 +64,34 @@ Its slowest host listened seven times later than a local core, which halving doe
 its last node listened only 10.1 s after its start, and the locks ended 2 s after that. It was not repeated on a quiet machine.
 
 **The question for separate machines.** Do these changes end the restored locks in time on 300 one-core machines, whose tunnels share that core?
+
+## 300 machines: P3 failed a third time
+
+The machines, the scenario and the faults are [those of the second run](peak-through-faults.md#300-machines-again-p3-failed-again), except that the faults came 23 s later.
+
+**First the cluster did not start.** These are all three attempts, on the same machines, each from empty disks:
+
+| Build | Result |
+|---|---|
+| 340f6bb5 | No leader of shard 0 after 150 s. C0 lost a third of its core to steal, and had 760 connections in its accept queue, of which the dialers had closed 729. Its one handshake thread did a key exchange for each, so the live ones timed out too. |
+| A closed connection gets no key exchange | 88 of 90 shards after 100 s. C41 had 3,395 queued connections, while its own lane and two clients dialed ever more nodes in search of one that answered. |
+| And a search reaches 16 nodes at once, then one more every 2 s (`SearchPacer`) | Healthy 35 s after the last process listened |
+
+Each ran once, so the second change's gain is not separate from chance. No test covers the first.
+
+**The audit of 1,321,543 groups then failed.** P1, P2 and P5 held, and no lock stayed open. It committed 27%, at a p50 of 332 ms, and the median host was 83% busy.
+
+| Violations | Cause |
+|---|---|
+| 101 `LATE_LOCK`, 1 `STALE_PENDING` | The restarts, below. The longest lock took 51 s. |
+| 8,867 `LATE_DECISION`, 1 `START_LOST` | The clock of V06's host was 246 ms behind that of a load host, measured afterwards, against a tolerance of 100. All six examples in the report involve V06, and the count fits its share of the commits. The others were not read, and the audit was not repeated. |
+
+| Seconds from `cluster up` | Listens | Ready |
+|---|---|---|
+| Nine nodes whose shards kept a leader | 6.1 to 8.4 | 18 to 32 |
+| The three nodes of one shard | 6.8 to 11.9 | 43 to 45 |
+| Eight venues | 7.1 to 13.7 | 44 to 45, when that shard was |
+
+A venue listens no sooner than in the second run (5.9 to 18.3 s), since `cluster up` starts two JVMs before the server's on the same core. The shard that lost all replicas waited for C22, the slowest,
+with which handshakes still timed out 43 s after its start. **What stands in the way** is a restarted process's 300 handshakes, on a core that it shares with its compilers and the tunnel.
+Not tried: starting the servers directly, as the systemd units do, and accepting a shard's own replicas before the venues.

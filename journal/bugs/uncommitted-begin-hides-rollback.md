@@ -22,3 +22,6 @@
 - **A wrong guess:** The first model required a stop whenever the venue knows a lost number. It can learn one from a later leader's watermark. The read quorum needs only the venues that got it from its own leader.
 - **Tests:** `VenueQuorumTest`, `AssigningTermTest`, `term.pml` with four mutants, and the simulation's `loss_with_deposed_leader`.
   That script seldom gets its leader to propose in time. An earlier form of it caught both Java mutants in 1 of 900 seeds, and the current one in none of 300, so they are marked rare.
+
+Seed 6053 of a build just before the fix also violated DURABILITY, with two replicas on old disks and the third cut off, and its trace shows this cause.
+The fault schedule has changed since, and that seed no longer fails even without the fix, so it does not test it.

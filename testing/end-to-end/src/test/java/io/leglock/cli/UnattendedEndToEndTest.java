@@ -20,7 +20,7 @@ class UnattendedEndToEndTest {
   @TempDir private Path root;
 
   @Test
-  void keepsThePromisesAndRecoversFromEachEventWithoutACommand() throws IOException {
+  void runsEveryEventWithoutACommandAndPassesTheAudit() throws IOException {
     NextRelease.createInstallation(root.resolve("next"));
     Path outputDirectory = root.resolve("output");
 
@@ -56,9 +56,19 @@ class UnattendedEndToEndTest {
     assertThat(report.at("/refusalsByCode/VENUE_CLOSED").asInt()).as(output).isPositive();
     assertThat(report.at("/availability/committed").asInt()).as(output).isPositive();
 
+    double loadEndMs = report.get("measuredSeconds").asDouble() * 1_000;
+    for (String event : List.of("stop C1", "downgrade C2", "finalize_upgrade")) {
+      double endMs = computeLastFaultEndMs(report, event);
+      if (endMs + MIN_REMAINING_LOAD_MS < loadEndMs) {
+        assertThat(report.get("timeline"))
+            .as("a commit after %s", event)
+            .anyMatch(
+                step -> step.get("atMs").asDouble() > endMs && step.get("committed").asInt() > 0);
+      }
+    }
+
     // On a slow machine, the earlier faults delay the power loss until the load has ended.
-    if (computeLastFaultEndMs(report, "kill C1") + MIN_REMAINING_LOAD_MS
-        < report.get("measuredSeconds").asDouble() * 1_000) {
+    if (computeLastFaultEndMs(report, "kill C1") + MIN_REMAINING_LOAD_MS < loadEndMs) {
       assertThat(report.at("/availability/outages").findValuesAsText("resumed"))
           .as(output)
           .containsExactly("true");

@@ -83,10 +83,6 @@ class UpgradeEndToEndTest {
     assertControlsHold();
   }
 
-  /**
-   * In the fixture of 635c7052, an idle venue has a later watermark than the two that were paused.
-   * That release also calls their ledgers incomplete, which is a known issue.
-   */
   @Test
   void verifiesTheConfigAndMarketsOfAnEarlierBackup() throws IOException {
     extractFixture("635c7052");
@@ -99,6 +95,10 @@ class UpgradeEndToEndTest {
     cluster.assertCommandError("backup --verify " + backup, backup.resolve("config").toString());
   }
 
+  /**
+   * In the fixture of 635c7052, an idle venue has a later watermark than the two that were paused.
+   * That release also calls their ledgers incomplete, which is a known issue.
+   */
   @ParameterizedTest
   @CsvSource({
     "8d38d42, recover",
