@@ -11,6 +11,8 @@
 
   <properties>
     <forkCount>${test.jobCount}</forkCount>
+    <!-- The longest class, RecoveryEndToEndTest, then starts early. -->
+    <surefire.runOrder>reversealphabetical</surefire.runOrder>
   </properties>
 
   <dependencies>
