@@ -66,3 +66,7 @@ The skeleton with 3,000 clients then committed 86.5%, at 105 / 183 ms. A whole r
 | Skeleton | 2,600; 2,600 | 2,400; 4,800 | 13,200; 20,600 |
 
 Both reach 46,000 to 53,000. Leglock spends three times as many on its gateways: two threads of each talk to two leaders, and each gateway reads every outcome for its streams, 31 MB/s from one node.
+
+## The brief's shape on 100 machines
+
+**The question for separate machines.** With each venue on its own host, no tunnel is shared by several venues. Does `full-size` then come within 3 points of the skeleton, through its faults?
