@@ -70,3 +70,34 @@ Both reach 46,000 to 53,000. Leglock spends three times as many on its gateways:
 ## The brief's shape on 100 machines
 
 **The question for separate machines.** With each venue on its own host, no tunnel is shared by several venues. Does `full-size` then come within 3 points of the skeleton, through its faults?
+
+**No.** 2c64025f ran for 30 s on three nodes and the hot venue with 8 cores each, 39 venues with 2, six gateways with 4, and 51 load hosts with 2. These are all six runs, in order.
+**Every audit passed,** and the 3,000 clients connected in 1.7 to 2.6 s. The skeleton has no faults, TLS or audit, and its figures are those of the median client host.
+
+| Run | Committed; outside the faults | p50 / p99, ms | Stolen cores: all hosts; the worst node | Stream delay at p99, ms |
+|---|---|---|---|---|
+| **6 shards on 6 lanes, the default** | **36.8%;** 27.7% | 178 / 1,062 | 35; 2.4 | 2,578 |
+| Skeleton | 92.7% | 108 / 1,459 | | |
+| 3 shards on 3 lanes | 64.5%; 71.7% | 138 / 1,139 | 29; 0.8 | 11,215 |
+| Skeleton | 88.3% | 111 / 1,972 | | |
+| **The default** | **32.4%;** 37.0% | 203 / 1,139 | 34; 3.4 | 7,664 |
+| 6 shards on 3 lanes | 25.8%; 30.0% | 196 / 1,015 | 38; 3.3 | 922 |
+
+| Mean, ms | Limit | Default, first | 3 shards | Default, second |
+|---|---|---|---|---|
+| Client to gateway to leader, and back | 4.4 | 76.9 | 97.8 | 87.2 |
+| Admission queue | 0 | 31.3 | 11.8 | 60.5 |
+| Three log entries | 8.1 | 49.2 | 31.4 | 66.9 |
+| Venues: network and batching | 4.4 | 39.1 | 26.5 | 43.8 |
+| Venues: injected delay, engines and syncs | 23 | 31.1 | 27.8 | 27.9 |
+| The archive's sync | 0 | 13.2 | 7.3 | 13.8 |
+| **Sum** | **40** | **241** | **202** | **300** |
+
+A node's host computed on 1.1 to 3.2 cores, spent 1.3 to 2.1 in the kernel, and had 1.1 to 3.1 idle.
+
+- **The commit ratio follows the steal on the nodes' hosts,** so these runs do not rank the layouts. The one run with quiet nodes committed twice as much, and there the busiest lane ran for 0.82 of a core.
+- **Refusals exceed the aborts,** and the skeleton refuses nothing. With six shards `VENUE_SLOW` is the first cause that the leaders count, although the venues' hosts were idle.
+  A slow node probably makes its venues look slow. That was not tested.
+- **One gateway's host lost 2 of its 4 cores** in the first three runs. That probably explains the streams' delay, and the skeleton's p99. Clients do not leave a gateway that is only slow.
+
+The largest run, with a lost zone, was conditional on this one, and has not been made.
