@@ -62,6 +62,33 @@ losses were leases that expired while a JVM started. At 20,000, the 8 cores were
 Every shard had committed 6.5 s after the nodes' start, but under 7% of the load did so for 4 s more, and half only after 14 s. Three nodes with uncompiled code
 meet the whole load at once. That alone is over 1% of a run of 360 s. The other obstacle is that two nodes must carry the peak for the 60 s of the spare timeout.
 
+## At peak on one machine
+
+One run of 2c64025f with default settings, on 32 AMD EPYC cores that ran nothing else, with 0.05 cores of steal. The upgrade was to the same build.
+**The audit of 56 million groups passed, and the commit ratio is missed: 93.5%,** outside the outage and the closed or dead venues. The longest pause was **0.52 s,** and every shard
+resumed **6.4 s** after the power returned. Of all groups, 86.1% committed, at 60 / 219 ms (p50 / p99); outside the faults, 97.7% at 59 / 116 ms. The clients got no outcome for 623.
+
+| Seconds | Event | Committed, of the offered load |
+|---|---|---|
+| 0 to 15 | C0 is destroyed at 5 s, with a failover of 221 ms | 96% |
+| 15 to 30 | Thirteen venues close, and stop at 20 s. Groups that name them are refused. | 56% |
+| 30 to 40 | Their JVMs start, and are up at 42 s. The two longest pauses fall at 36 and 41 s. | **13%** |
+| 40 to 55 | They are still closed | 52% |
+| 55 to 65 | They reopen, still on two nodes | 96% |
+| 65 to 80 | The spare has taken over at 67 s | 79% |
+| 80 to 125 | No event | 99% |
+| 125 to 150 | The reboot, and its warm-up | 96% |
+| 150 to 210 | Nodes are upgraded at 152, 173 and 195 s | 94% |
+| 210 to 240 | No event | 100% |
+| 240 to 260 | Four gateways are upgraded | 97% |
+| 260 to 315 | No event after the finalization | 100% |
+| 320 to 335 | The power loss. Every shard has committed at 330 s. | **4%** |
+| 335 to 360 | V03 is dead since 315 s, which costs about 4% | 89% |
+
+Of 7.5 million lost groups, 3.4 million were `OVERLOADED`, 2.2 million `VENUE_CLOSED`, 0.8 million `NO_QUORUM`, 0.6 million `START_TIMEOUT`, and 0.2 million each `LEASE_EXPIRED` and `VENUE_UNAVAILABLE`.
+Without steal, two nodes nearly carry the peak. The losses follow the starts of JVMs, which here share the cores with the running processes. The slow return after the power loss remains:
+9% of the load committed in the first 5 s after every shard had resumed, and 68% in the next 5 s.
+
 ## As a new operator
 
 | Case | Result |

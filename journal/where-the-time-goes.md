@@ -280,3 +280,71 @@ These are all sixteen runs, on another such machine, with two clients and withou
 
 **Unexplained.** `peak --rate 2000` kept 11 to 12 cores busy, against 18.5 at 150,000 groups/s. In `common-timer` the admission queue's p99 is 982 ms, above the whole group's 580,
 so that stage does not describe the same groups as the total there.
+
+## With three shards on one machine
+
+### fc9e8cfc against 777aefb6
+
+32 AMD EPYC cores that ran nothing else, with TLS, fsync and each build's defaults. `full-size`, its faults and the skeleton are as for 53558fb5. These are all nine runs, in order down each column.
+**Every audit passed.** A cell is percent committed; p50 / p99 in ms; cores of steal.
+
+| | First round | Second | Third |
+|---|---|---|---|
+| Skeleton | 99.6; 46 / 84; 0.2 | 99.9; 42 / 69; 0 | 97.1; 63 / 114; **2.7** |
+| 777aefb6 | 23.9; 147 / 1,084; **6.8** | 63.9; 110 / 979; 0.3 | 58.9; 117 / 974; 0.8 |
+| **fc9e8cfc** | **85.2; 75 / 672; 0.4** | **75.7; 75 / 548; 1.0** | **88.2; 66 / 507; 0.4** |
+| 777aefb6 outside the faults | 43.6; 148 / 957 | 72.0; 102 / 938 | 63.3; 108 / 952 |
+| fc9e8cfc outside the faults | 87.5; 71 / 543 | 78.4; 70 / 500 | 94.5; 62 / 225 |
+
+The first round's gain is mostly the old build's steal. In the others it is 12 and 29 points, and over 400 ms at p99. No run of fc9e8cfc was free of steal. With the same layout, two runs
+[on another machine](lane-count.md) committed 96.1 and 97.8%, and these three did not reproduce that. The longest failover was 214 to 263 ms, and the streams' delay 15 to 21 ms at p99.
+
+| Stage, mean / p99 in ms | Limit | 777aefb6, second round | fc9e8cfc, first | Second | Third |
+|---|---|---|---|---|---|
+| Late sending | 0 | 3.4 / 38 | 1.5 / 18 | 1.8 / 21 | 1.3 / 14 |
+| Client to gateway and back | 0 | 15.7 / 189 | 8.0 / 81 | 8.2 / 71 | 6.3 / 50 |
+| Gateway to leader and back | 0 | 17.9 / 200 | 14.3 / **218** | 14.4 / **227** | 12.8 / **225** |
+| Admission queue | 0 | 46.1 / 893 | 13.2 / **635** | 9.8 / **491** | 6.6 / **259** |
+| Three log entries (means) | 1.5 | 32.9 | 17.3 | 17.3 | 15.2 |
+| Venues: network and batching | 0 | 13.7 | 10.8 | 10.7 | 9.0 |
+| Venues: injected delay | 24.1 | 22.9 | 24.1 | 24.1 | 24.1 |
+| Venues: engines; syncs | 0; 1 | 4.3; 4.9 | 3.7; 4.4 | 3.7; 4.6 | 3.2; 3.9 |
+| The archive's sync | 0 | 6.3 / 21 | 4.8 / 16 | 4.4 / 20 | 4.1 / 15 |
+| **Sum; the clients' mean** | **26.6** | **168.3; 164.0** | **102.1; 101.9** | **99.1; 98.8** | **86.7; 85.8** |
+
+| Cores in the first round, the median | Computing | System calls | Waiting for a core | Threads waiting for the disk | Busiest thread: running; waiting for a core |
+|---|---|---|---|---|---|
+| Coordinators | 5.4 | 2.0 | 3.7 | 3.8 | **0.84; 0.10** |
+| Gateways | 3.0 | 1.9 | 1.9 | 0 | 0.59; 0.16 |
+| Hot venue | 0.9 | 0.2 | 0.5 | 0.4 | 0.55; 0.15 |
+| 39 quiet venues | 2.8 | 1.4 | 3.7 | 8.2 | 0.10; 0.09 |
+| Load generator | 2.8 | 1.7 | 1.6 | 0.1 | 0.58; 0.16 |
+| The machine | 14.7 | 5.0, and 2.2 in interrupts | | 2.6 idle, and 5.6 otherwise | 0.4 stolen |
+
+| Mean of each second's percent committed | Seconds 0 to 6 | 7 to 14, after the leader's crash | 15 to 21, after the gateway's | 22 to 29, after the pause |
+|---|---|---|---|---|
+| First round | 100 | 87 | 80 | 75 |
+| Second | 73 | 73 | 77 | 80 |
+| Third | 99 | 93 | 87 | 75 |
+
+**Why the last were last: they waited in the admission queue, and between gateway and leader. The target of 99% is missed. What stands in the way:**
+
+- **One lane is still full.** In all three rounds the busiest thread was lane 1 of C1, which ran or waited for a core for 0.94 to 0.95 of the time, while 5 to 6 cores were idle. `OVERLOADED` is 67 to 80% of the losses,
+  and expired leases 14 to 20%. The leaders' first cause is `SHARD_CONGESTED`.
+- **A lane has little slack for a fault.** In `peak` below, with two clients and no fault, the busiest lane already runs for 0.81 of a core. Two rounds committed 99% or more until the leader's crash, and 75% in their last 8 s.
+- **Stalls without a crash.** Seconds 4 and 5 of the second round committed 19 and 26%. That run had the most steal of the three, but steal was not recorded for each second.
+- **More lanes move the limit to the hot venue.** At 300,000 groups/s, six shards on six lanes commit no more than three do: see below.
+- **A log entry takes 5 to 6 ms,** against a limit of 0.5.
+
+### Other scenarios at 2c64025f
+
+These are all the runs on another such machine, besides [`unattended`](unattended.md#at-peak-on-one-machine): one each, without the skeleton. **Every audit passed,** and steal was at most 0.04 cores.
+`overload` had a warm-up of only 10 s. There was no time for `common-timer`, `pausing-leader` and `hot-venue`.
+
+| Scenario | Seconds | Committed, %; p50 / p99, ms | Busiest lane; hot venue's engine, in cores | Main losses |
+|---|---|---|---|---|
+| `peak` | 12 | 99.91; 47 / 73 | 0.81; 0.53 | Expired leases |
+| `restart-all` | 40 | 80.9; 38 / 646 | 0.27 | `NO_QUORUM` in an outage of 8 s. No lock was late. |
+| `peak-faults --rate 300000` | 15 | 62.8; 81 / 908 | **0.95;** 0.65 | `OVERLOADED`, for `SHARD_CONGESTED`; 188,000 commits a second |
+| The same with 6 shards on 6 lanes | 15 | 62.1; 81 / 732 | 0.77; **0.86** | Expired leases, and `OVERLOADED` for `VENUE_CONGESTED` |
+| `overload` | 6 | 28.9; 86 / 742 | **0.94;** 0.73 | `OVERLOADED`; 174,000 commits a second |
