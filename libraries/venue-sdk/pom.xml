@@ -7,7 +7,7 @@
     <version>${revision}</version>
   </parent>
   <artifactId>leglock-venue-sdk</artifactId>
-  <description>Runs a venue: sessions, throttle, TLS, ledger, recovery, health and metrics</description>
+  <description>Runs a venue: sessions, throttle, TLS, ledger, ballots, health and metrics</description>
 
   <dependencies>
     <dependency>

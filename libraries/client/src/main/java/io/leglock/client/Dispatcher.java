@@ -323,7 +323,7 @@ final class Dispatcher implements LoadShedder.Owner {
           request.needsLookup() && !request.mayHaveStarted() && code != ErrorCode.NO_QUORUM;
       boolean isDue =
           nowNs >= request.getDeadlineNs()
-              && (code != ErrorCode.NO_QUORUM || request.hasOutageEvidence());
+              && (code != ErrorCode.NO_QUORUM || request.isOutageConfirmed());
       if (code.isRefusal() && (isLastAnswer || isDue)) {
         rejectRequest(request, rejection, nowNs);
       }
@@ -380,7 +380,7 @@ final class Dispatcher implements LoadShedder.Owner {
    * link or a full gateway the request goes on, and the leader enforces its start deadline.
    */
   private void onDeadline(Request request, long nowNs) {
-    if (request.hasOutageEvidence() || links.isUnreachable(request, nowNs)) {
+    if (request.isOutageConfirmed() || links.isUnreachable(request, nowNs)) {
       failAfterTimeout(request, nowNs);
     } else if (request.tryPostponeDeadline(LINK_WAIT_NS, nowNs)) {
       sendRequest(request, nowNs);

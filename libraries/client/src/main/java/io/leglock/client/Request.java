@@ -82,7 +82,7 @@ abstract class Request {
   /** The time of the first of the answers in a row which named no reachable leader. */
   private long firstOutageReportNs = NodeLink.NEVER;
 
-  private boolean hasOutageEvidence;
+  private boolean isOutageConfirmed;
 
   private @Nullable NodeLink sentLink;
   private @Nullable NodeLink previousLink;
@@ -185,16 +185,16 @@ abstract class Request {
       firstOutageReportNs = nowNs;
       minDeadlineNs = Math.max(minDeadlineNs, Math.min(resultDeadlineNs, nowNs + MIN_OUTAGE_NS));
     }
-    hasOutageEvidence = isConfirmed || nowNs - firstOutageReportNs >= MIN_OUTAGE_NS;
+    isOutageConfirmed = isConfirmed || nowNs - firstOutageReportNs >= MIN_OUTAGE_NS;
   }
 
   final void clearOutageReports() {
     firstOutageReportNs = NodeLink.NEVER;
-    hasOutageEvidence = false;
+    isOutageConfirmed = false;
   }
 
-  final boolean hasOutageEvidence() {
-    return hasOutageEvidence;
+  final boolean isOutageConfirmed() {
+    return isOutageConfirmed;
   }
 
   /** Returns whether an answer has said that the ID may have begun. */

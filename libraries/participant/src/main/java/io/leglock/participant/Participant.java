@@ -257,7 +257,7 @@ public final class Participant implements Actor {
     GroupMessage reply =
         isFromShard
             ? handleShardMessage(shard, sender, message, nowNs)
-            : handleRecoveryMessage(shard, sender, message.toRecord(), nowNs);
+            : handleResolutionMessage(shard, sender, message.toRecord(), nowNs);
     if (reply != null) {
       outbox.send(sender, reply);
     }
@@ -311,11 +311,11 @@ public final class Participant implements Actor {
       verdictHandler.onReplayPage(shard, sender, page, nowNs);
       return null;
     }
-    return handleRecoveryMessage(shard, sender, message.toRecord(), nowNs);
+    return handleResolutionMessage(shard, sender, message.toRecord(), nowNs);
   }
 
   /** Handles what a shard or a peer may send, and returns the reply if there is one. */
-  private @Nullable GroupMessage handleRecoveryMessage(
+  private @Nullable GroupMessage handleResolutionMessage(
       VenueShardState shard, Address sender, Message message, long nowNs) {
     if (message instanceof Prepare prepare) {
       return acceptor.answerPrepare(shard, sender, prepare);
@@ -374,7 +374,7 @@ public final class Participant implements Actor {
     ledger.setLineage(storedState.lineage());
     // Every message waits for this record, so none reveals state that was read but never synced.
     ledger.appendCheckpoint(() -> Checkpoint.writeState(shards, ledger, includesVerdicts));
-    restoredLocks.forEach(lock -> timers.startRecovery(lock, nowNs));
+    restoredLocks.forEach(lock -> timers.startResolution(lock, nowNs));
   }
 
   public OverdueLockQueue getOverdueLocks() {

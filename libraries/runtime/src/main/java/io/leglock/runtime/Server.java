@@ -1,6 +1,6 @@
 package io.leglock.runtime;
 
-import io.leglock.runtime.control.ConfigStore;
+import io.leglock.runtime.config.replication.ConfigStore;
 import io.leglock.runtime.fault.FaultRequest;
 import java.io.IOException;
 import java.util.Optional;

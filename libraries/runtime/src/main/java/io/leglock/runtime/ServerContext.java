@@ -14,8 +14,8 @@ import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.ShardConfig;
 import io.leglock.runtime.config.YamlFiles;
-import io.leglock.runtime.control.ConfigService;
-import io.leglock.runtime.control.ConfigStore;
+import io.leglock.runtime.config.replication.ConfigService;
+import io.leglock.runtime.config.replication.ConfigStore;
 import io.leglock.runtime.fault.FaultRequest;
 import io.leglock.runtime.http.HttpSettings;
 import io.leglock.runtime.http.NodeInfo;
@@ -319,7 +319,7 @@ public final class ServerContext implements AutoCloseable {
     ClusterConfig config = configStore.getConfig();
     return new ClusterMonitor.Members(
         config.listProcesses().stream()
-            .filter(configStore.getMoves()::isNeeded)
+            .filter(configStore.getTransition()::isNeeded)
             .map(
                 process ->
                     new ClusterMonitor.Member(

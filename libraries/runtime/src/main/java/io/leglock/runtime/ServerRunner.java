@@ -2,7 +2,7 @@ package io.leglock.runtime;
 
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
-import io.leglock.runtime.control.ConfigStore;
+import io.leglock.runtime.config.replication.ConfigStore;
 import io.leglock.storage.log.CorruptLogException;
 import io.leglock.storage.log.LogQuarantine;
 import java.io.IOException;

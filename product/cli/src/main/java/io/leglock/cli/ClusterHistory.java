@@ -5,7 +5,7 @@ import io.leglock.operations.ClusterException;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.HaltChange;
 import io.leglock.runtime.config.ClusterDirectory;
-import io.leglock.runtime.control.ConfigChange;
+import io.leglock.runtime.config.replication.ConfigChange;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -11,8 +11,8 @@ import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.YamlFiles;
-import io.leglock.runtime.control.Moves;
-import io.leglock.runtime.control.RecordFile;
+import io.leglock.runtime.config.replication.PlacementTransition;
+import io.leglock.runtime.config.replication.RecordFile;
 import io.leglock.runtime.fault.FaultRequest;
 import io.leglock.runtime.http.ResumeRequest;
 import io.leglock.runtime.monitor.NodeStatus;
@@ -121,22 +121,22 @@ public final class AdminClient {
   }
 
   /**
-   * A node that rejects the token counts as unreachable. So does a departed node, which gets the
+   * A node that rejects the token counts as unreachable. So does a removed node, which gets the
    * token only if a shard lists it as a voter.
    */
   ClusterHealth fetchHealth(List<ProcessConfig> processes, Consumer<String> onTokenError) {
-    Moves moves = RecordFile.readHostMoves(directory, config);
+    PlacementTransition transition = RecordFile.readHostTransition(directory, config);
     Map<String, ProcessReport> reports =
         callConcurrently(
             processes,
             name ->
-                moves.hasDeparted(config.getProcess(name))
+                transition.isRemoved(config.getProcess(name))
                     ? new ProcessReport("the node has left the cluster", null)
                     : fetchReport(name, onTokenError));
     ClusterHealth health = ClusterHealth.assessReports(config, reports);
     List<ProcessConfig> awaitedNodes =
         processes.stream()
-            .filter(process -> moves.hasDeparted(process) && health.isVoter(process.name()))
+            .filter(process -> transition.isRemoved(process) && health.isVoter(process.name()))
             .toList();
     if (awaitedNodes.isEmpty()) {
       return health;
@@ -233,10 +233,10 @@ public final class AdminClient {
 
   /** Returns the committed config revision of each reachable member. It sends no token. */
   Map<String, Long> fetchRevisions(List<ProcessConfig> processes) {
-    Moves moves = RecordFile.readHostMoves(directory, config);
+    PlacementTransition transition = RecordFile.readHostTransition(directory, config);
     Map<String, Long> revisions =
         callConcurrently(
-            processes.stream().filter(process -> !moves.hasDeparted(process)).toList(),
+            processes.stream().filter(process -> !transition.isRemoved(process)).toList(),
             this::fetchRevision);
     revisions.values().removeIf(revision -> revision < 0);
     return revisions;

@@ -8,13 +8,13 @@ import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.FixedSettings;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.YamlFiles;
-import io.leglock.runtime.control.ConfigChange;
-import io.leglock.runtime.control.ConfigLease;
-import io.leglock.runtime.control.ConfigRecord;
-import io.leglock.runtime.control.ConfigRoutes;
-import io.leglock.runtime.control.ConfigStore;
-import io.leglock.runtime.control.ConfigVersion;
-import io.leglock.runtime.control.RecordFile;
+import io.leglock.runtime.config.replication.ConfigChange;
+import io.leglock.runtime.config.replication.ConfigLease;
+import io.leglock.runtime.config.replication.ConfigRecord;
+import io.leglock.runtime.config.replication.ConfigRoutes;
+import io.leglock.runtime.config.replication.ConfigStore;
+import io.leglock.runtime.config.replication.ConfigVersion;
+import io.leglock.runtime.config.replication.RecordFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -156,7 +156,7 @@ public final class ConfigClient {
     waitWithProgress(
         () -> {
           ConfigRecord current = fetchRecord();
-          if (!current.moves().isFinished()) {
+          if (!current.transition().isFinished()) {
             return "the nodes have not confirmed that every move is finished";
           }
           RecordFile.writeHostCopy(directory, current);

@@ -3,8 +3,8 @@ package io.leglock.operations;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
-import io.leglock.runtime.control.ConfigRecord;
-import io.leglock.runtime.control.RecordFile;
+import io.leglock.runtime.config.replication.ConfigRecord;
+import io.leglock.runtime.config.replication.RecordFile;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -124,7 +124,7 @@ public final class LocalCluster implements AutoCloseable {
   /** A crash can leave {@code stored} older than the file that marks {@code node} as drained. */
   private static boolean mayVote(ConfigRecord stored, ProcessConfig node) {
     return stored.config().coordinators().stream()
-        .anyMatch(known -> known.name().equals(node.name()) && stored.moves().isNeeded(known));
+        .anyMatch(known -> known.name().equals(node.name()) && stored.transition().isNeeded(known));
   }
 
   /** Returns whether this directory has the PID file or the data of process {@code name}. */

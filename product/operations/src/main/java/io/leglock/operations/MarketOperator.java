@@ -10,7 +10,7 @@ import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.FileLocks;
 import io.leglock.runtime.config.MarketChange;
 import io.leglock.runtime.config.ProcessConfig;
-import io.leglock.runtime.control.ConfigRoutes;
+import io.leglock.runtime.config.replication.ConfigRoutes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Base64;

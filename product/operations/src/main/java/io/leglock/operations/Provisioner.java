@@ -10,7 +10,7 @@ import io.leglock.runtime.config.ShardConfig;
 import io.leglock.runtime.config.TokenConfig;
 import io.leglock.runtime.config.VenueConfig;
 import io.leglock.runtime.config.YamlFiles;
-import io.leglock.runtime.control.RecordFile;
+import io.leglock.runtime.config.replication.RecordFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -172,7 +172,7 @@ public final class Provisioner {
   /** Writes a new key and certificate for every process that is not drained, or still votes. */
   public static void issueCertificates(ClusterDirectory directory, ClusterConfig config) {
     config.listProcesses().parallelStream()
-        .filter(RecordFile.readHostMoves(directory, config)::isNeeded)
+        .filter(RecordFile.readHostTransition(directory, config)::isNeeded)
         .forEach(process -> CertificateAuthority.issueCertificate(directory, process));
   }
 

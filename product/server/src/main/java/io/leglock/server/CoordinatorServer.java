@@ -19,8 +19,8 @@ import io.leglock.runtime.Server;
 import io.leglock.runtime.ServerContext;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ShardConfig;
-import io.leglock.runtime.control.ConfigService;
-import io.leglock.runtime.control.NodeShards;
+import io.leglock.runtime.config.replication.ConfigService;
+import io.leglock.runtime.config.replication.NodeShards;
 import io.leglock.runtime.http.NodeInfo;
 import io.leglock.runtime.http.ResumeRequest;
 import io.leglock.runtime.warmup.IdleWarmUp;
@@ -126,7 +126,7 @@ final class CoordinatorServer implements Server, NodeShards {
                         nowNs);
                 actor.setPolicyExpiry(0);
                 actor.setClock(ActorHost::getNowNs);
-                actor.setFormerNodes(() -> context.configStore.getMoves().formerNodes());
+                actor.setFormerNodes(() -> context.configStore.getTransition().formerNodes());
                 return actor;
               }));
     }

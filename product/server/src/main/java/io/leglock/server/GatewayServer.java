@@ -15,7 +15,7 @@ import io.leglock.runtime.ServerRunner;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
-import io.leglock.runtime.control.ConfigStore;
+import io.leglock.runtime.config.replication.ConfigStore;
 import io.leglock.runtime.http.HttpSettings;
 import io.leglock.runtime.http.NodeInfo;
 import io.leglock.runtime.warmup.IdleWarmUp;

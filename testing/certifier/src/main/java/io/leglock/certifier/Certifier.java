@@ -31,7 +31,7 @@ public final class Certifier {
         Stream.of(
                 CommitChecks.listChecks(),
                 BookChecks.listChecks(),
-                RecoveryChecks.listChecks(),
+                BallotChecks.listChecks(),
                 RestartChecks.listChecks())
             .flatMap(List::stream)
             .toList();

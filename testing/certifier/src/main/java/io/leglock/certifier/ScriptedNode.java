@@ -9,7 +9,7 @@ import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.ServerRunner;
 import io.leglock.runtime.config.ClusterConfig;
-import io.leglock.runtime.control.FixedConfigSource;
+import io.leglock.runtime.config.replication.FixedConfigSource;
 import io.leglock.transport.ActorHost;
 import io.leglock.transport.HostSettings;
 import java.time.Duration;

@@ -7,7 +7,7 @@ import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.ShardConfig;
 import io.leglock.runtime.config.YamlFiles;
-import io.leglock.runtime.control.RecordFile;
+import io.leglock.runtime.config.replication.RecordFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,7 +88,8 @@ class DrainEndToEndTest {
     operator.runCommand("token create desk --accounts A0001");
 
     assertThat(
-            RecordFile.readHostMoves(operator.directory, config).isNeeded(config.getProcess("C0")))
+            RecordFile.readHostTransition(operator.directory, config)
+                .isNeeded(config.getProcess("C0")))
         .isTrue();
   }
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leglock.operations.LocalCluster;
-import io.leglock.runtime.control.ConfigLease;
+import io.leglock.runtime.config.replication.ConfigLease;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

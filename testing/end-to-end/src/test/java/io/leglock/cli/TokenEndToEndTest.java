@@ -7,7 +7,7 @@ import io.leglock.operations.HostBundles;
 import io.leglock.operations.LocalCluster;
 import io.leglock.runtime.RecoveryMarkers;
 import io.leglock.runtime.config.ClusterDirectory;
-import io.leglock.runtime.control.ConfigRoutes;
+import io.leglock.runtime.config.replication.ConfigRoutes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

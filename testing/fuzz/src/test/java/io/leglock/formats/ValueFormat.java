@@ -20,9 +20,9 @@ enum ValueFormat {
   SHARD_COMMAND("coordinator.state.Command", "decode", null),
   FINAL_GROUP("protocol.group.FinalGroup", "decode", null),
   LEDGER_GAP("participant.ledger.LedgerGap", "decode", null),
-  CONFIG_POLL("runtime.control.ConfigPoll", "decode", null),
-  CONFIG_POLL_REPLY("runtime.control.ConfigPoll$Reply", "decode", null),
-  CONFIG_ENTRY("runtime.control.ConfigEntry", "decodeBytes", "encodeBytes"),
+  CONFIG_POLL("runtime.config.replication.ConfigPoll", "decode", null),
+  CONFIG_POLL_REPLY("runtime.config.replication.ConfigPoll$Reply", "decode", null),
+  CONFIG_ENTRY("runtime.config.replication.ConfigEntry", "decodeBytes", "encodeBytes"),
   MARKET_TABLE("protocol.market.MarketTable", "decodeBytes", null);
 
   private final String className;

@@ -34,7 +34,7 @@ class ReleaseAtTtlTest {
         List.of(
             new SourcePatch(
                 "participant.lock.LockTimers",
-                "startRecovery(lock, nowNs);",
+                "startResolution(lock, nowNs);",
                 "context.lockTable().finishLock(lock, io.leglock.protocol.group.Verdict.ABORT, nowNs);"),
             // The shard and the venue would otherwise stop at the first broken group.
             new SourcePatch(

@@ -186,7 +186,7 @@ final class FaultSchedule {
     if (!node.isRunning()
         || node.hasStalePlacements()
         || !IntStream.range(0, cluster.getShardCount())
-            .allMatch(shard -> isRecovered(index, shard))) {
+            .allMatch(shard -> hasReachedMinLogPosition(index, shard))) {
       return false;
     }
     MemoryLog log = node.getDisk().log();
@@ -195,7 +195,7 @@ final class FaultSchedule {
     return log.getDurablePosition() >= position;
   }
 
-  private boolean isRecovered(int index, int shard) {
+  private boolean hasReachedMinLogPosition(int index, int shard) {
     SimulatedNode.Member member = cluster.getNode(index).getMember(shard);
     if (member != null) {
       return member.replica().getStatus().waitReason() == null;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FileArchive implements OutcomeArchive {
   private static final int LOOKUP_BUFFER_BYTES = 512;
-  private static final int RECOVERY_STEP_GROUPS = 2_048;
+  private static final int REINDEX_STEP_GROUPS = 2_048;
   private static final int FIRST_BATCH_KEY_COUNT = 20_000;
 
   final Scrubber scrubber;
@@ -34,7 +34,7 @@ final class FileArchive implements OutcomeArchive {
   private final ArchiveWorker writer;
   private final RunSet runs;
   private final ShardIndex index;
-  private ArchivePrefix recovered;
+  private ArchivePrefix indexedPrefix;
 
   /** Null until the opening is complete. */
   private @Nullable GroupAppender appender;
@@ -61,7 +61,7 @@ final class FileArchive implements OutcomeArchive {
     index = new ShardIndex(runs, file.getKeyMultiplier());
     scrubber = new Scrubber(file, runs);
     repair = new PartitionRepair(store, store.getCopier(shard), file, runs, index);
-    recovered = runs.getPrefix();
+    indexedPrefix = runs.getPrefix();
     hasJoinedMarker = store.getJoinedMarker(name).exists();
     accountIndex = store.openAccountIndex(name, file);
     store.mergeScheduler.addRunSet(runs);
@@ -69,11 +69,11 @@ final class FileArchive implements OutcomeArchive {
     if (!file.isCreated()) {
       // The creation takes two syncs, for which the owner's thread must not wait.
       writer.submitTask(file::openFile);
-      appender = new GroupAppender(file, recovered, store, writer);
+      appender = new GroupAppender(file, indexedPrefix, store, writer);
       return;
     }
     try {
-      recoverTail();
+      reindexTail();
     } catch (RuntimeException e) {
       closeIndex();
       throw e;
@@ -225,7 +225,7 @@ final class FileArchive implements OutcomeArchive {
 
   @Override
   public long getSize() {
-    return appender == null ? recovered.groupCount() : appender.getGroupCount();
+    return appender == null ? indexedPrefix.groupCount() : appender.getGroupCount();
   }
 
   @Override
@@ -287,7 +287,7 @@ final class FileArchive implements OutcomeArchive {
     requireUsable();
     try {
       if (appender == null && getDamagedOffset() == NO_DAMAGE) {
-        recoverGroups();
+        reindexGroups();
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -391,7 +391,7 @@ final class FileArchive implements OutcomeArchive {
   }
 
   /** Blocks until the opening is complete or meets damage. */
-  private void recoverTail() {
+  private void reindexTail() {
     while (!tryFinishOpening() && getDamagedOffset() == NO_DAMAGE) {
       store.indexer.awaitTasks();
     }
@@ -400,10 +400,10 @@ final class FileArchive implements OutcomeArchive {
   /**
    * Indexes more of the groups that follow the stored index. At their end, truncates a torn tail.
    */
-  private void recoverGroups() throws IOException {
+  private void reindexGroups() throws IOException {
     long syncedBytes = file.getSyncedBytes();
-    RecordCursor cursor = file.openCursor(recovered.endOffset());
-    for (int count = 0; count < RECOVERY_STEP_GROUPS && !index.isBacklogged(); count++) {
+    RecordCursor cursor = file.openCursor(indexedPrefix.endOffset());
+    for (int count = 0; count < REINDEX_STEP_GROUPS && !index.isBacklogged(); count++) {
       long offset = cursor.getOffset();
       Decoder payload =
           offset < syncedBytes ? file.readExpectedPayload(cursor) : cursor.readPayload();
@@ -411,7 +411,7 @@ final class FileArchive implements OutcomeArchive {
         if (offset >= syncedBytes) {
           file.rewriteTail(runs.getPrefix().endOffset(), offset);
           file.syncPrefix(offset);
-          appender = new GroupAppender(file, recovered, store, writer);
+          appender = new GroupAppender(file, indexedPrefix, store, writer);
           repair.startIndexing();
           if (isBusy) {
             releaseMemory();
@@ -420,11 +420,13 @@ final class FileArchive implements OutcomeArchive {
         return;
       }
       index.addGroup(
-          store.computeHash(FinalGroup.decodeId(payload), file), recovered.groupCount(), offset);
-      recovered = new ArchivePrefix(recovered.groupCount() + 1, cursor.getOffset());
-      if (isBatchFull(recovered.groupCount()) && recovered.endOffset() <= syncedBytes) {
+          store.computeHash(FinalGroup.decodeId(payload), file),
+          indexedPrefix.groupCount(),
+          offset);
+      indexedPrefix = new ArchivePrefix(indexedPrefix.groupCount() + 1, cursor.getOffset());
+      if (isBatchFull(indexedPrefix.groupCount()) && indexedPrefix.endOffset() <= syncedBytes) {
         markBusy();
-        store.indexer.submitTask(index.finishBatch(recovered, index.getBatchKeyCount()));
+        store.indexer.submitTask(index.finishBatch(indexedPrefix, index.getBatchKeyCount()));
         awaitIndexCapacity();
       }
     }

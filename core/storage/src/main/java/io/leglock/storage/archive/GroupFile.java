@@ -73,7 +73,7 @@ final class GroupFile implements Closeable {
     this.cache = cache;
     format = RecordFormat.of(label);
     Files.deleteIfExists(DurableFiles.getTemporaryPath(path));
-    GroupHeader stored = DurableFiles.exists(path) ? recoverHeader(label, random) : null;
+    GroupHeader stored = DurableFiles.exists(path) ? readOrRebuildHeader(label, random) : null;
     header = stored != null ? stored : GroupHeader.of(label, random.nextLong() | 1, DATA_OFFSET);
     isCreated = stored != null;
     handle = cache.channels.createHandle(this::openOrCreate);
@@ -127,7 +127,7 @@ final class GroupFile implements Closeable {
     }
   }
 
-  /** Rewrites the recovered bytes that neither the header nor the index shows to be synced. */
+  /** Rewrites the reindexed bytes that neither the header nor the index shows to be synced. */
   void rewriteTail(long indexedOffset, long endOffset) throws IOException {
     PageCache.rewriteRange(path, Math.max(getSyncedBytes(), indexedOffset), endOffset);
   }
@@ -325,7 +325,8 @@ final class GroupFile implements Closeable {
   }
 
   /** Returns the stored or rebuilt header. Quarantines a file without {@code label}, for null. */
-  private @Nullable GroupHeader recoverHeader(FileLabel label, Random random) throws IOException {
+  private @Nullable GroupHeader readOrRebuildHeader(FileLabel label, Random random)
+      throws IOException {
     try (FileChannel file = FileChannel.open(path)) {
       GroupHeader stored = GroupHeader.read(toByteSource(file));
       if (stored != null) {

@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /**
- * Recovery from a failed fsync. Linux keeps the unwritten pages readable but marks them clean, so a
+ * Repair after a failed fsync. Linux keeps the unwritten pages readable but marks them clean, so a
  * restarted process finds valid records that a further fsync would skip.
  */
 public final class PageCache {

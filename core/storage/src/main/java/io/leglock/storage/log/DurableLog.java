@@ -28,7 +28,7 @@ public interface DurableLog extends AutoCloseable {
   /** Returns the segment numbers in ascending order. The last one receives appends. */
   List<Long> listSegments();
 
-  /** Reads the records of {@code segment}, in order. It blocks, so it is for recovery only. */
+  /** Reads the records of {@code segment}, in order. It blocks, so it is for start-up only. */
   void readSegment(long segment, Consumer<Decoder> recordConsumer);
 
   /** Returns the error with which the owner rejects the content of {@code segment} at a start. */

@@ -6,7 +6,7 @@ import io.leglock.protocol.codec.Encoder;
 import java.io.IOException;
 import java.util.List;
 
-/** Recovers the end of a log, then turns writes into synced frames. One thread uses it. */
+/** Repairs the end of a log, then turns writes into synced frames. One thread uses it. */
 final class SegmentWriter {
   /** The segments on disk, and the size of the frames in the last. */
   record SyncedRange(long firstSegment, long lastSegment, long lastSegmentBytes) {}

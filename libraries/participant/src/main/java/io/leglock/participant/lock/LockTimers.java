@@ -26,7 +26,7 @@ public final class LockTimers {
   }
 
   /** Asks the shard about {@code lock}, and schedules ballots in case that does not finish it. */
-  public void startRecovery(Lock lock, long nowNs) {
+  public void startResolution(Lock lock, long nowNs) {
     if (lock.state == LockEvent.RESERVED) {
       context.lockTable().markInDoubt(lock, nowNs);
     }
@@ -44,7 +44,7 @@ public final class LockTimers {
     long deadlineNs = Actor.NO_DEADLINE;
     for (VenueShardState shard : shards) {
       for (Lock lock; (lock = shard.openLocks.pollExpiredLock(nowNs)) != null; ) {
-        startRecovery(lock, nowNs);
+        startResolution(lock, nowNs);
       }
       deadlineNs = Math.min(deadlineNs, shard.openLocks.findNextExpiryNs());
     }

@@ -13,7 +13,7 @@ import io.leglock.protocol.paxos.Witnesses;
 import java.util.stream.IntStream;
 
 /**
- * Recovers the groups that have no other venue. Such a venue runs no ballot: it would be a quorum
+ * Resolves the groups that have no other venue. Such a venue runs no ballot: it would be a quorum
  * alone, and its ABORT would be lost with its disk. It declares an abort intent instead, and
  * releases the lock once its witness or the shard has stored that. See journal/witness.md.
  */

@@ -30,7 +30,7 @@ final class InputDelay {
   /** A connection or a listener. */
   interface InputSocket {
     /** Records that the input which waits now may have arrived as early as {@code arrivalNs}. */
-    void dateWaitingInput(long arrivalNs);
+    void timestampPendingInput(long arrivalNs);
   }
 
   private final Set<InputSocket> sockets = new HashSet<>();
@@ -72,7 +72,7 @@ final class InputDelay {
   void dateSocketsIfStalled() {
     long nowNs = System.nanoTime();
     if (estimateArrivalNs(nowNs) != nowNs && nowNs - nextDatingNs >= 0) {
-      sockets.forEach(socket -> socket.dateWaitingInput(estimateArrivalNs()));
+      sockets.forEach(socket -> socket.timestampPendingInput(estimateArrivalNs()));
       clearLateness(nowNs);
       long endNs = System.nanoTime();
       nextDatingNs =

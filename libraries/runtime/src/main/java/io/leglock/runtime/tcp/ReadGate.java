@@ -22,10 +22,10 @@ public final class ReadGate extends ChannelDuplexHandler {
   private final Channel channel;
   private final ClientQuotas.ConnectionUsage usage;
   private final InputDelay inputDelay;
-  private final InputDelay.InputSocket inputSocket = this::dateWaitingInput;
+  private final InputDelay.InputSocket inputSocket = this::timestampPendingInput;
 
   /** The bytes of the current read that the clock has yet to date. */
-  private int undatedBytes;
+  private int untimestampedByteCount;
 
   private long arrivalNs = System.nanoTime();
   private boolean isSampleScheduled;
@@ -72,7 +72,7 @@ public final class ReadGate extends ChannelDuplexHandler {
       boolean isAdmitted = usage.tryAdmitInput(input.readableBytes());
       while (input.isReadable()) {
         ByteBuf part = input.readSlice(clock.countBytesOfOneAge(input.readableBytes()));
-        undatedBytes = input.readableBytes();
+        untimestampedByteCount = input.readableBytes();
         arrivalNs =
             clock.recordRead(
                 part.readableBytes(),
@@ -107,7 +107,7 @@ public final class ReadGate extends ChannelDuplexHandler {
   }
 
   /** The next read or the timer of a backlog adds any later samples. */
-  private void dateWaitingInput(long inputNs) {
+  private void timestampPendingInput(long inputNs) {
     if (!clock.hasBacklog() && channel.isActive()) {
       addSample(inputNs);
     }
@@ -137,9 +137,9 @@ public final class ReadGate extends ChannelDuplexHandler {
   private int countUnreadBytes() {
     try {
       SocketChannel socket = (SocketChannel) ((AbstractNioChannel) channel).unsafe().ch();
-      return undatedBytes + socket.socket().getInputStream().available();
+      return untimestampedByteCount + socket.socket().getInputStream().available();
     } catch (IOException e) {
-      return undatedBytes; // The socket or its input is closed.
+      return untimestampedByteCount; // The socket or its input is closed.
     }
   }
 }

@@ -356,7 +356,7 @@ final class Admission {
       return DISK_FULL;
     }
     Refusal refusal = limits.checkGroup(group, submit.getDetails());
-    refusal = refusal != null ? refusal : scheduler.findOutage(group);
+    refusal = refusal != null ? refusal : scheduler.findImmediateRefusal(group);
     return refusal != null ? refusal : ReserveGate.findRefusal(context, venueLinks, group);
   }
 }

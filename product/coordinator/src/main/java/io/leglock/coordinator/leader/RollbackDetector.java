@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * journal/venue-quorum.md.
  */
 final class RollbackDetector {
-  /** One step of recovery, so that a lock with a dead peer still ends within its bound. */
+  /** One step of a ballot, so that a lock with a dead peer still ends within its bound. */
   private static final long LOGON_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private final ShardContext context;

@@ -70,7 +70,7 @@ public final class ShardLeader implements GroupListener {
   private final Admission admission;
   private final Voting voting;
   private final Settlement settlement;
-  private final BallotResponder recovery;
+  private final BallotResponder ballots;
   private final ReplayResponder replay;
   private final LeadershipHandover handover;
   private final StatusReader statusReader;
@@ -122,7 +122,7 @@ public final class ShardLeader implements GroupListener {
     this.voting = new Voting(context, log, groups);
     this.reserveGate = new ReserveGate(context, log, groups, voting, sequenceReplicator);
     this.settlement = new Settlement(context, log, groups);
-    this.recovery = new BallotResponder(context, log, groups, voting, settlement, rollbackDetector);
+    this.ballots = new BallotResponder(context, log, groups, voting, settlement, rollbackDetector);
     this.replay = new ReplayResponder(context, log, groups);
     this.handover = new LeadershipHandover(context, log, groups, admission, announcer);
     this.statusReader = new StatusReader(context, groups, rollbackDetector);
@@ -237,13 +237,13 @@ public final class ShardLeader implements GroupListener {
     }
     answers.handleAnswers();
     if (message instanceof Inquiry inquiry) {
-      recovery.onInquiry(link, route, inquiry.sequence());
+      ballots.onInquiry(link, route, inquiry.sequence());
     } else if (message instanceof Prepare prepare) {
-      recovery.onBallot(link, route, prepare.sequence(), prepare.ballot(), null);
+      ballots.onBallot(link, route, prepare.sequence(), prepare.ballot(), null);
     } else if (message instanceof Accept accept) {
-      recovery.onBallot(link, route, accept.sequence(), accept.ballot(), accept.value());
+      ballots.onBallot(link, route, accept.sequence(), accept.ballot(), accept.value());
     } else if (message instanceof IntentReport report) {
-      recovery.onIntentReport(link, route, report);
+      ballots.onIntentReport(link, route, report);
     } else if (message instanceof ReplayRequest request) {
       replay.onRequest(link, route, request);
     } else if (answer != null) {

@@ -51,7 +51,7 @@ final class ShardResource implements Resource {
   }
 
   @Override
-  public @Nullable Refusal findShortage(Priority priority) {
+  public @Nullable Refusal findRetryableRefusal(Priority priority) {
     // A shortage and no outage, since running venues log on within milliseconds of a cold start.
     Refusal awaitedVenue = rollbackDetector.findAwaitedVenueRefusal();
     if (awaitedVenue != null) {

@@ -96,7 +96,7 @@ final class StartQueue {
   }
 
   boolean hasOutage() {
-    return resource.findOutage() != null;
+    return resource.findImmediateRefusal() != null;
   }
 
   Submission takeNewestSubmission() {
@@ -147,7 +147,7 @@ final class StartQueue {
   /** Returns the error for a group that may not wait here, or whose timeout passed here. */
   Refusal getRefusal() {
     if (priority == Priority.FLOODING_ACCOUNT) {
-      Refusal shortage = resource.findShortage(priority);
+      Refusal shortage = resource.findRetryableRefusal(priority);
       return shortage == null || shortage.code() == ErrorCode.OVERLOADED ? FAIR_SHARE : shortage;
     }
     updateShortage();
@@ -155,7 +155,7 @@ final class StartQueue {
   }
 
   private void updateShortage() {
-    Refusal shortage = resource.findShortage(priority);
+    Refusal shortage = resource.findRetryableRefusal(priority);
     if (shortage != null) {
       lastShortage = shortage;
     }

@@ -47,9 +47,9 @@ final class StartScheduler {
   }
 
   /** Returns why a venue of {@code group} is not worth waiting for, or null. */
-  @Nullable Refusal findOutage(GroupView group) {
+  @Nullable Refusal findImmediateRefusal(GroupView group) {
     for (int legIndex = 0; legIndex < group.getLegCount(); legIndex++) {
-      Refusal outage = getVenue(group.getVenue(legIndex)).findOutage();
+      Refusal outage = getVenue(group.getVenue(legIndex)).findImmediateRefusal();
       if (outage != null) {
         return outage;
       }
@@ -155,7 +155,8 @@ final class StartScheduler {
   private boolean hasRoom(Resource resource, Priority priority) {
     StartQueue queueAhead =
         priority == Priority.FLOODING_ACCOUNT ? ordinaryQueues.get(resource) : null;
-    return (queueAhead == null || queueAhead.isEmpty()) && resource.findShortage(priority) == null;
+    return (queueAhead == null || queueAhead.isEmpty())
+        && resource.findRetryableRefusal(priority) == null;
   }
 
   private StartQueue getQueue(Resource resource, boolean isFlooding) {

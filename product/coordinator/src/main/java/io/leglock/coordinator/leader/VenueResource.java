@@ -38,7 +38,7 @@ final class VenueResource implements Resource {
   }
 
   @Override
-  public @Nullable Refusal findOutage() {
+  public @Nullable Refusal findImmediateRefusal() {
     if (!link.isAccepting()) {
       return unavailable;
     }
@@ -46,7 +46,7 @@ final class VenueResource implements Resource {
   }
 
   @Override
-  public @Nullable Refusal findShortage(Priority priority) {
+  public @Nullable Refusal findRetryableRefusal(Priority priority) {
     if (!link.isAvailable()) {
       return unavailable;
     }

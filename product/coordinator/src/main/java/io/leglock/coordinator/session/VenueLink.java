@@ -47,7 +47,7 @@ public final class VenueLink {
   private static final long STALL_MARGIN_NS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long NOT_AWAITING = Long.MAX_VALUE;
 
-  /** One step of recovery. With a long lease, {@link #silent} comes too late to choose a route. */
+  /** One step of a ballot. With a long lease, {@link #silent} comes too late to choose a route. */
   private static final long DIRECT_ANSWER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private final LaneContext lane;

@@ -2,7 +2,7 @@ package io.leglock.coordinator.throttle;
 
 /** The order in which work gets capacity. Each priority leaves a reserve to those above it. */
 public enum Priority {
-  /** The rest of the session budget is for recovery. */
+  /** The rest of the session budget is for ballots. */
   NEW_GROUP(0.95, 1),
   QUEUED_GROUP(0.92, 0.6),
   FLOODING_ACCOUNT(0.85, 0.3),

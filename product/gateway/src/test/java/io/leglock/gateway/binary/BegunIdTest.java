@@ -54,7 +54,7 @@ class BegunIdTest {
   }
 
   @Test
-  void namedLeaderEndsTheEvidenceOfAnOutage() {
+  void namedLeaderEndsAConfirmedOutage() {
     long lookupNs = fixture.nowNs + 2_000 * MILLISECOND_NS;
     fixture.responder =
         request ->

@@ -48,9 +48,9 @@ public record ClusterRecovery(
     Consumer<List<FinalGroup>> dropReporter,
     Consumer<String> progress) {
   /**
-   * What the pages of one shard's evidence share.
+   * What the pages of one shard's inputs share.
    *
-   * @param renumberedKeys the {@link #computeAttemptKey} of each group that {@link #loadBackup}
+   * @param renumberedKeys the {@link #computeIncarnationKey} of each group that {@link #loadBackup}
    *     wrote under another sequence number
    * @param keptOpenGroups collects the groups that are left to the protocol
    */
@@ -59,7 +59,7 @@ public record ClusterRecovery(
       Map<Long, GroupId> openIdBySequence,
       AtomicLong unusedSequence,
       LongHashSet renumberedKeys,
-      List<GroupEvidence> keptOpenGroups) {}
+      List<GroupRestoreInputs> keptOpenGroups) {}
 
   /**
    * Stops every shard and loads the inputs. The shards stay stopped until {@link #resumeShards}.
@@ -107,18 +107,18 @@ public record ClusterRecovery(
             loadBackup(load, owners.get(shard.index()), droppedEpochDays, reconciler);
           });
       reconciler.scanRanges();
-      reconciler.loadEvidence();
+      reconciler.loadInputs();
       forEachLoad(
           loads,
           load ->
-              reconciler.readEvidence(
+              reconciler.readInputs(
                   load.shard().index(), page -> page.forEach(this::requireLedgerEvents)));
       ledgers.requireWholeLedgers();
 
       forEachLoad(
           loads,
           load ->
-              reconciler.readEvidence(
+              reconciler.readInputs(
                   load.shard().index(), page -> loadLedgers(load, page, lackingVenues)));
       loads.forEach(this::abortGroupsOfConflictingLedgers);
       loads.forEach(this::reportOpenGroups);
@@ -231,7 +231,7 @@ public record ClusterRecovery(
             if (isSequenceReused(shard, owners, group)) {
               if (!group.mayLackLegs()) {
                 load.renumberedKeys()
-                    .add(computeAttemptKey(id, sequence, group.outcome().isCommitted()));
+                    .add(computeIncarnationKey(id, sequence, group.outcome().isCommitted()));
               }
               sequence =
                   restored.findSequence(id).orElseGet(load.unusedSequence()::getAndIncrement);
@@ -246,18 +246,18 @@ public record ClusterRecovery(
         });
   }
 
-  private static long computeAttemptKey(GroupId id, long sequence, boolean isCommitted) {
+  private static long computeIncarnationKey(GroupId id, long sequence, boolean isCommitted) {
     return id.computeSeededHash() + 2 * sequence + (isCommitted ? 1 : 0);
   }
 
   /** Returns whether the ledgers agree with a renumbered group of the backup, by its old number. */
-  private static boolean isRenumberedAttempt(
-      ShardLoad load, GroupEvidence evidence, FinalGroup rebuilt) {
+  private static boolean isRenumberedIncarnation(
+      ShardLoad load, GroupRestoreInputs inputs, FinalGroup rebuilt) {
     LongHashSet keys = load.renumberedKeys();
-    GroupId id = evidence.getId();
-    long sequence = evidence.getSequence();
-    return keys.contains(computeAttemptKey(id, sequence, rebuilt.outcome().isCommitted()))
-        || (evidence.isUndecided() && keys.contains(computeAttemptKey(id, sequence, true)));
+    GroupId id = inputs.getId();
+    long sequence = inputs.getSequence();
+    return keys.contains(computeIncarnationKey(id, sequence, rebuilt.outcome().isCommitted()))
+        || (inputs.isUndecided() && keys.contains(computeIncarnationKey(id, sequence, true)));
   }
 
   /** A halt or a skip uses sequence numbers too, and leaves only a tombstone or a watermark. */
@@ -297,24 +297,26 @@ public record ClusterRecovery(
     }
   }
 
-  /** Returns the IDs of those attempts that the shard has archived under another number. */
-  private static Set<GroupId> addLoggedGroups(ShardClient shard, List<GroupEvidence> evidenceList) {
-    Map<GroupId, List<GroupEvidence>> attemptsById =
-        evidenceList.stream()
-            .filter(evidence -> evidence.stored == null)
-            .collect(Collectors.groupingBy(GroupEvidence::getId));
+  /** Returns the IDs of those incarnations that the shard has archived under another number. */
+  private static Set<GroupId> addLoggedGroups(
+      ShardClient shard, List<GroupRestoreInputs> inputsPage) {
+    Map<GroupId, List<GroupRestoreInputs>> incarnationsById =
+        inputsPage.stream()
+            .filter(inputs -> inputs.stored == null)
+            .collect(Collectors.groupingBy(GroupRestoreInputs::getId));
     List<FinalGroup> openGroups = new ArrayList<>();
     Set<GroupId> archivedIds = new HashSet<>();
     shard.readGroups(
-        List.copyOf(attemptsById.keySet()),
+        List.copyOf(incarnationsById.keySet()),
         reply -> {
           openGroups.addAll(reply.openGroups());
           reply.groups().forEach(group -> archivedIds.add(group.group().id()));
         });
     for (FinalGroup open : openGroups) {
-      for (GroupEvidence evidence : attemptsById.getOrDefault(open.group().id(), List.of())) {
-        if (evidence.getSequence() == open.sequence()) {
-          evidence.logged = open;
+      for (GroupRestoreInputs inputs :
+          incarnationsById.getOrDefault(open.group().id(), List.of())) {
+        if (inputs.getSequence() == open.sequence()) {
+          inputs.logged = open;
         }
       }
     }
@@ -322,21 +324,21 @@ public record ClusterRecovery(
   }
 
   /** Each venue of a committed group has synced its lock. */
-  private void requireLedgerEvents(GroupEvidence evidence) {
-    if (evidence.stored == null && evidence.backupGroup == null) {
-      FinalGroup group = evidence.rebuildGroup(markets);
+  private void requireLedgerEvents(GroupRestoreInputs inputs) {
+    if (inputs.stored == null && inputs.backupGroup == null) {
+      FinalGroup group = inputs.rebuildGroup(markets);
       requireNames(group);
-      LedgerEvent lock = evidence.findOneVenueLock();
+      LedgerEvent lock = inputs.findOneVenueLock();
       if (lock != null && ledgers.isForgottenByWitness(lock)) {
         ledgers.reportIncomplete(
             lock.venue(),
             "it ends before the outcome of group \"%s\", which no input has"
-                .formatted(evidence.getId().text()));
+                .formatted(inputs.getId().text()));
       }
       if (group.outcome().isCommitted()) {
-        for (int venue : evidence.listMissingVenues()) {
+        for (int venue : inputs.listMissingVenues()) {
           ledgers.reportIncomplete(
-              venue, "it lacks the committed group \"" + evidence.getId().text() + "\"");
+              venue, "it lacks the committed group \"" + inputs.getId().text() + "\"");
         }
       }
     }
@@ -346,57 +348,56 @@ public record ClusterRecovery(
    * A venue may have executed a logged COMMIT decision and lost that with its disk, so the protocol
    * ends such a group. The exception is a one-venue group whose outcome a lost log may have held.
    */
-  private boolean mustStayOpen(GroupEvidence evidence) {
-    if (evidence.logged == null
-        || evidence.backupGroup != null
-        || !evidence.logged.outcome().isCommitted()
-        || !evidence.isUndecided()) {
+  private boolean mustStayOpen(GroupRestoreInputs inputs) {
+    if (inputs.logged == null
+        || inputs.backupGroup != null
+        || !inputs.logged.outcome().isCommitted()
+        || !inputs.isUndecided()) {
       return false;
     }
-    LedgerEvent lock = evidence.findOneVenueLock();
+    LedgerEvent lock = inputs.findOneVenueLock();
     return lock == null
         || (!ledgers.isForgottenByWitness(lock)
             && (lock.event() == LockEvent.RESERVED || ledgers.isIncomplete(lock.venue())));
   }
 
   private void loadLedgers(
-      ShardLoad load, List<GroupEvidence> evidenceList, Set<Integer> lackingVenues) {
+      ShardLoad load, List<GroupRestoreInputs> inputsPage, Set<Integer> lackingVenues) {
     ShardClient shard = load.shard();
-    Set<GroupId> archivedIds = addLoggedGroups(shard, evidenceList);
-    Map<Long, List<GroupEvidence>> attemptsBySequence =
-        evidenceList.stream().collect(Collectors.groupingBy(GroupEvidence::getSequence));
+    Set<GroupId> archivedIds = addLoggedGroups(shard, inputsPage);
+    Map<Long, List<GroupRestoreInputs>> incarnationsBySequence =
+        inputsPage.stream().collect(Collectors.groupingBy(GroupRestoreInputs::getSequence));
     List<FinalGroup> rebuiltGroups = new ArrayList<>();
     List<FinalGroup> unsettledGroups = new ArrayList<>();
-    Set<FinalGroup> renumberedAttempts = new HashSet<>();
-    for (GroupEvidence evidence : evidenceList) {
-      if (mustStayOpen(evidence)) {
-        load.keptOpenGroups().add(evidence);
+    Set<FinalGroup> renumberedIncarnations = new HashSet<>();
+    for (GroupRestoreInputs inputs : inputsPage) {
+      if (mustStayOpen(inputs)) {
+        load.keptOpenGroups().add(inputs);
         continue;
       }
-      FinalGroup backupGroup = evidence.backupGroup;
-      if (backupGroup != null
-          && (evidence.stored == null || backupGroup.completes(evidence.stored))) {
-        evidence.stored = backupGroup;
+      FinalGroup backupGroup = inputs.backupGroup;
+      if (backupGroup != null && (inputs.stored == null || backupGroup.completes(inputs.stored))) {
+        inputs.stored = backupGroup;
       }
-      FinalGroup rebuilt = evidence.eventsByVenue.isEmpty() ? null : evidence.rebuildGroup(markets);
+      FinalGroup rebuilt = inputs.eventsByVenue.isEmpty() ? null : inputs.rebuildGroup(markets);
       boolean isRenumbered =
           rebuilt != null
-              && evidence.stored == null
-              && archivedIds.contains(evidence.getId())
-              && isRenumberedAttempt(load, evidence, rebuilt);
+              && inputs.stored == null
+              && archivedIds.contains(inputs.getId())
+              && isRenumberedIncarnation(load, inputs, rebuilt);
       if (isRenumbered) {
         reporter.accept(
-            evidence.getId(),
+            inputs.getId(),
             "renumbered: its sequence number was used again, and a ledger has the old one");
       }
       if (rebuilt != null
           && rebuilt.outcome().isCommitted()
-          && evidence.stored == null
+          && inputs.stored == null
           && needsOtherSequence(
               load,
-              evidence,
-              attemptsBySequence.getOrDefault(rebuilt.sequence(), List.of()),
-              archivedIds.contains(evidence.getId()))) {
+              inputs,
+              incarnationsBySequence.getOrDefault(rebuilt.sequence(), List.of()),
+              archivedIds.contains(inputs.getId()))) {
         // A replay gives a venue only one group of each sequence number. Under its new number, or
         // the one that `loadBackup` gave it, these ledgers would record the group again.
         FinalGroup renumbered =
@@ -404,55 +405,55 @@ public record ClusterRecovery(
                 load.unusedSequence().getAndIncrement(), rebuilt.group(), rebuilt.outcome());
         rebuiltGroups.add(renumbered);
         if (isRenumbered) {
-          renumberedAttempts.add(renumbered);
+          renumberedIncarnations.add(renumbered);
         } else {
-          reportUnknownFields(shard, evidence, renumbered, true);
+          reportUnknownFields(shard, inputs, renumbered, true);
         }
-        evidence
+        inputs
             .eventsByVenue
             .keySet()
-            .forEach(venue -> ledgers.reportConflict(venue, evidence.getId()));
+            .forEach(venue -> ledgers.reportConflict(venue, inputs.getId()));
         continue;
       }
       boolean isChanged = false;
-      if (rebuilt != null && (evidence.stored == null || rebuilt.completes(evidence.stored))) {
-        evidence.stored = rebuilt;
+      if (rebuilt != null && (inputs.stored == null || rebuilt.completes(inputs.stored))) {
+        inputs.stored = rebuilt;
         rebuiltGroups.add(rebuilt);
         isChanged = true;
       } else if (backupGroup != null) {
         rebuiltGroups.add(backupGroup);
       }
-      FinalGroup group = Objects.requireNonNull(evidence.stored);
+      FinalGroup group = Objects.requireNonNull(inputs.stored);
       if (isRenumbered) {
-        renumberedAttempts.add(group);
+        renumberedIncarnations.add(group);
       } else {
-        reportUnknownFields(shard, evidence, group, isChanged);
+        reportUnknownFields(shard, inputs, group, isChanged);
       }
       if (group.outcome().isCommitted()) {
-        lackingVenues.addAll(evidence.listMissingVenues());
-        if (!evidence.listLockedVenues().isEmpty()) {
+        lackingVenues.addAll(inputs.listMissingVenues());
+        if (!inputs.listLockedVenues().isEmpty()) {
           unsettledGroups.add(group);
         }
       }
       if (group.outcome().isCommitted()
-          ? evidence.hasAbortedLeg()
+          ? inputs.hasAbortedLeg()
           : rebuilt != null && rebuilt.outcome().isCommitted()) {
-        reporter.accept(evidence.getId(), "differs: " + evidence.findDifference(markets));
+        reporter.accept(inputs.getId(), "differs: " + inputs.findDifference(markets));
       }
     }
     List<FinalGroup> repeatedGroups = shard.writeOutcomes(rebuiltGroups);
     repeatedGroups.stream()
-        .filter(group -> !renumberedAttempts.contains(group))
+        .filter(group -> !renumberedIncarnations.contains(group))
         .forEach(this::reportRepeatedId);
     Set<FinalGroup> unstoredGroups = new HashSet<>(repeatedGroups);
-    for (List<GroupEvidence> attempts : attemptsBySequence.values()) {
-      for (GroupEvidence attempt : attempts) {
-        FinalGroup group = attempt.stored == null ? attempt.logged : attempt.stored;
+    for (List<GroupRestoreInputs> incarnations : incarnationsBySequence.values()) {
+      for (GroupRestoreInputs incarnation : incarnations) {
+        FinalGroup group = incarnation.stored == null ? incarnation.logged : incarnation.stored;
         if (group != null && group.outcome().isCommitted() && !unstoredGroups.contains(group)) {
           group.group().listVenues().stream()
-              .filter(venue -> !attempt.eventsByVenue.containsKey(venue))
-              .filter(venue -> isSequenceTaken(shard, venue, group.sequence(), attempts))
-              .forEach(venue -> ledgers.reportConflict(venue, attempt.getId()));
+              .filter(venue -> !incarnation.eventsByVenue.containsKey(venue))
+              .filter(venue -> isSequenceTaken(shard, venue, group.sequence(), incarnations))
+              .forEach(venue -> ledgers.reportConflict(venue, incarnation.getId()));
         }
       }
     }
@@ -464,22 +465,25 @@ public record ClusterRecovery(
 
   /** An open group keeps its number, under which alone the shard stores its outcome. */
   private static boolean needsOtherSequence(
-      ShardLoad load, GroupEvidence evidence, List<GroupEvidence> attempts, boolean isIdArchived) {
-    GroupId openId = load.openIdBySequence().get(evidence.getSequence());
+      ShardLoad load,
+      GroupRestoreInputs inputs,
+      List<GroupRestoreInputs> incarnations,
+      boolean isIdArchived) {
+    GroupId openId = load.openIdBySequence().get(inputs.getSequence());
     return openId != null
-        ? !openId.equals(evidence.getId())
-        : attempts.stream()
-            .filter(other -> !other.getId().equals(evidence.getId()))
+        ? !openId.equals(inputs.getId())
+        : incarnations.stream()
+            .filter(other -> !other.getId().equals(inputs.getId()))
             .anyMatch(other -> other.stored != null || isIdArchived);
   }
 
   /** Only a venue that holds a lock can end a COMMIT decision, and these will have empty disks. */
   private void abortGroupsOfConflictingLedgers(ShardLoad load) {
     List<FinalGroup> groups = new ArrayList<>();
-    for (GroupEvidence evidence : load.keptOpenGroups()) {
-      if (evidence.listLockedVenues().stream().allMatch(ledgers::hasConflict)) {
-        FinalGroup group = evidence.rebuildGroup(markets);
-        reportUnknownFields(load.shard(), evidence, group, true);
+    for (GroupRestoreInputs inputs : load.keptOpenGroups()) {
+      if (inputs.listLockedVenues().stream().allMatch(ledgers::hasConflict)) {
+        FinalGroup group = inputs.rebuildGroup(markets);
+        reportUnknownFields(load.shard(), inputs, group, true);
         groups.add(group);
       }
     }
@@ -505,9 +509,10 @@ public record ClusterRecovery(
 
   /** Returns whether {@code venue} would ignore or misapply a replay of {@code sequence}. */
   private boolean isSequenceTaken(
-      ShardClient shard, int venue, long sequence, List<GroupEvidence> attempts) {
+      ShardClient shard, int venue, long sequence, List<GroupRestoreInputs> incarnations) {
     return ledgers.hasClosedSequence(venue, shard.index(), sequence)
-        || attempts.stream().anyMatch(attempt -> attempt.eventsByVenue.containsKey(venue));
+        || incarnations.stream()
+            .anyMatch(incarnation -> incarnation.eventsByVenue.containsKey(venue));
   }
 
   private void reportRepeatedId(FinalGroup group) {
@@ -520,14 +525,14 @@ public record ClusterRecovery(
    * Every run reports lost legs and unknown executions, since an earlier one's output may be lost.
    */
   private void reportUnknownFields(
-      ShardClient shard, GroupEvidence evidence, FinalGroup group, boolean isChanged) {
+      ShardClient shard, GroupRestoreInputs inputs, FinalGroup group, boolean isChanged) {
     // A ledger that ended while the shard went on cannot be told from an old copy.
     boolean mayLackExecution =
-        evidence.isUndecided()
+        inputs.isUndecided()
             && group.hasLostReason()
             && ((group.isRebuilt() && group.sequence() < ledgers.getMaxWatermark(shard.index()))
                 || Stream.concat(
-                        evidence.listMissingVenues().stream(), evidence.listLockedVenues().stream())
+                        inputs.listMissingVenues().stream(), inputs.listLockedVenues().stream())
                     .anyMatch(ledgers::isIncomplete));
     String fields =
         (group.isRebuilt() ? ", submitter, maxNetCost" : "")
@@ -537,8 +542,7 @@ public record ClusterRecovery(
             + (mayLackExecution ? ", whether they executed" : "");
     if (!fields.isEmpty() && (isChanged || mayLackExecution || group.outcome().hasLostLegs())) {
       reporter.accept(
-          evidence.getId(),
-          "rebuilt as " + formatStatus(group) + "; unknown:" + fields.substring(1));
+          inputs.getId(), "rebuilt as " + formatStatus(group) + "; unknown:" + fields.substring(1));
     }
   }
 

@@ -7,8 +7,8 @@ import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.AccountCounts;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.MarketChange;
-import io.leglock.runtime.control.ConfigEvidence;
-import io.leglock.runtime.control.ConfigRecord;
+import io.leglock.runtime.config.replication.ConfigRecord;
+import io.leglock.runtime.config.replication.ReportedConfigVersion;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,7 +34,7 @@ final class ConfigMerge {
     }
 
     String formatText() {
-      return new ConfigEvidence(source, stored.toVersion()).formatText();
+      return new ReportedConfigVersion(source, stored.toVersion()).formatText();
     }
   }
 
@@ -118,8 +118,8 @@ final class ConfigMerge {
     return heads.equals(List.of(base));
   }
 
-  boolean containsEvidence(ConfigEvidence evidence) {
-    return heads.stream().anyMatch(head -> head.stored().containsVersion(evidence.version()));
+  boolean containsVersion(ReportedConfigVersion reported) {
+    return heads.stream().anyMatch(head -> head.stored().containsVersion(reported.version()));
   }
 
   /** Says which changes of tokens and limits the result may lack. */

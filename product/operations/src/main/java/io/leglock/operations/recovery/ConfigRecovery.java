@@ -12,11 +12,11 @@ import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.MarketDirectory;
 import io.leglock.runtime.config.ProcessConfig;
-import io.leglock.runtime.control.ConfigEvidence;
-import io.leglock.runtime.control.ConfigRecord;
-import io.leglock.runtime.control.ConfigReport;
-import io.leglock.runtime.control.ConfigRoutes;
-import io.leglock.runtime.control.RecordFile;
+import io.leglock.runtime.config.replication.ConfigRecord;
+import io.leglock.runtime.config.replication.ConfigReport;
+import io.leglock.runtime.config.replication.ConfigRoutes;
+import io.leglock.runtime.config.replication.RecordFile;
+import io.leglock.runtime.config.replication.ReportedConfigVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -262,11 +262,11 @@ public final class ConfigRecovery {
                 tables.computeIfAbsent(
                     hash, key -> findTable(key, tableParents, reports.keySet())));
     for (ConfigReport report : reports.values()) {
-      for (ConfigEvidence evidence : report.evidence()) {
-        if (!merge.containsEvidence(evidence)) {
+      for (ReportedConfigVersion reported : report.reportedVersions()) {
+        if (!merge.containsVersion(reported)) {
           throw new ClusterException(
               "%s, which is in no input, so its names cannot be known: pass a newer backup, or the venues' data directories. If that revision is gone for good, stop its holder and restart all nodes. If that is a shard, restart them on empty data directories"
-                  .formatted(evidence.formatText()));
+                  .formatted(reported.formatText()));
         }
       }
     }

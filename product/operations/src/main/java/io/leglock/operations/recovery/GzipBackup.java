@@ -8,7 +8,7 @@ import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.message.client.HistoryPath;
 import io.leglock.protocol.message.client.ShardControls;
 import io.leglock.runtime.config.MarketDirectory;
-import io.leglock.runtime.control.RecordFile;
+import io.leglock.runtime.config.replication.RecordFile;
 import io.leglock.storage.disk.DurableFiles;
 import java.io.DataInputStream;
 import java.io.IOException;

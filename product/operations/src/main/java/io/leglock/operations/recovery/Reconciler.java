@@ -26,12 +26,12 @@ import org.agrona.CloseHelper;
 /**
  * Compares shards with the venues' ledgers. The first pass reads all shards and ledger segments in
  * parallel, into a {@link RangeTable} for each shard. The second reads only what has the ranges
- * that differ, and copies those to an {@link EvidenceSpool}. See journal/parallel-reconcile.md.
+ * that differ, and copies those to a {@link RestoreInputSpool}. See journal/parallel-reconcile.md.
  */
 public final class Reconciler implements AutoCloseable {
   private final LedgerSet ledgers;
   private final ScratchFile rangeFile = new ScratchFile();
-  private final EvidenceSpool spool = new EvidenceSpool();
+  private final RestoreInputSpool spool = new RestoreInputSpool();
   private final List<ShardScan> scanByShard;
 
   /** Has the segments that were complete before the first pass. */
@@ -82,7 +82,7 @@ public final class Reconciler implements AutoCloseable {
     scanByShard.get(shard.index()).skipTradeDates(epochDays);
   }
 
-  /** Adds a {@link GroupEvidence#backupGroup}. Call it before the first pass. */
+  /** Adds a {@link GroupRestoreInputs#backupGroup}. Call it before the first pass. */
   void addBackupGroup(ShardClient shard, FinalGroup group) {
     scanByShard.get(shard.index()).addIncompleteGroup(group.sequence());
     spool.addBackupGroup(shard.index(), group);
@@ -135,20 +135,20 @@ public final class Reconciler implements AutoCloseable {
 
   /** Runs the second pass, and returns how many groups it passed to {@code reporter}. */
   public long reportDifferences(Markets markets, BiConsumer<GroupId, String> reporter) {
-    loadEvidence();
+    loadInputs();
     AtomicLong differenceCount = new AtomicLong();
     for (int shard = 0; shard < scanByShard.size(); shard++) {
-      readEvidence(
+      readInputs(
           shard,
           page -> {
-            for (GroupEvidence evidence : page) {
-              if (!evidence.listMissingVenues().stream().allMatch(ledgers::hasLedger)) {
+            for (GroupRestoreInputs inputs : page) {
+              if (!inputs.listMissingVenues().stream().allMatch(ledgers::hasLedger)) {
                 // The config got that venue, and the group began, after this command started.
                 continue;
               }
-              String difference = evidence.findDifference(markets);
+              String difference = inputs.findDifference(markets);
               if (difference != null) {
-                reporter.accept(evidence.getId(), difference);
+                reporter.accept(inputs.getId(), difference);
                 differenceCount.incrementAndGet();
               }
             }
@@ -158,21 +158,21 @@ public final class Reconciler implements AutoCloseable {
   }
 
   /** Runs the second pass. */
-  void loadEvidence() {
+  void loadInputs() {
     if (!hasDifferingRange()) {
       return;
     }
     ParallelTasks.forEachInput(
         ledgers.listSegmentsByVenue(),
         CORE_COUNT,
-        segments -> segments.stream().filter(this::mayHaveEvidence).forEach(this::spoolEvents));
+        segments -> segments.stream().filter(this::mayHaveInputs).forEach(this::spoolEvents));
     ParallelTasks.forEachInput(
         scanByShard,
         MAX_THREAD_COUNT,
         scan -> scan.readDifferingOutcomes(group -> spool.addStoredGroup(scan.getShard(), group)));
   }
 
-  private boolean mayHaveEvidence(LedgerSet.Segment segment) {
+  private boolean mayHaveInputs(LedgerSet.Segment segment) {
     SequenceBounds bounds = boundsBySegment.get(segment);
     return bounds == null || scanByShard.stream().anyMatch(bounds::hasDifferingRange);
   }
@@ -194,13 +194,13 @@ public final class Reconciler implements AutoCloseable {
   }
 
   /** Passes on every group of the ranges that differ, in sequence order. */
-  void readEvidence(int shard, Consumer<List<GroupEvidence>> pageConsumer) {
+  void readInputs(int shard, Consumer<List<GroupRestoreInputs>> pageConsumer) {
     ShardScan scan = scanByShard.get(shard);
     spool.readPages(
         shard,
         page ->
             pageConsumer.accept(
-                page.stream().filter(evidence -> !scan.isDropped(evidence.getId())).toList()));
+                page.stream().filter(inputs -> !scan.isDropped(inputs.getId())).toList()));
   }
 
   @Override

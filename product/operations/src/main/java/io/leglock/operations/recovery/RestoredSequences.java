@@ -22,27 +22,27 @@ final class RestoredSequences {
   }
 
   /**
-   * Only a restored execution lists no venues. It is of another attempt of the ID if any other
+   * Only a restored execution lists no venues. It is of another incarnation of the ID if any other
    * event has its sequence number.
    */
   void readLedgers(LedgerSet ledgers, int shard) {
     if (sequencesByIdHash.isEmpty()) {
       return;
     }
-    LongHashSet otherAttemptKeys = new LongHashSet();
+    LongHashSet otherIncarnationKeys = new LongHashSet();
     readCandidateEvents(
         ledgers,
         shard,
         event -> {
           if (!event.venues().isEmpty()) {
-            otherAttemptKeys.add(computeAttemptKey(event));
+            otherIncarnationKeys.add(computeIncarnationKey(event));
           }
         });
     readCandidateEvents(
         ledgers,
         shard,
         event -> {
-          if (!otherAttemptKeys.contains(computeAttemptKey(event))) {
+          if (!otherIncarnationKeys.contains(computeIncarnationKey(event))) {
             sequencesByIdHash.put(event.order().id().computeSeededHash(), event.sequence());
           }
         });
@@ -62,7 +62,7 @@ final class RestoredSequences {
     }
   }
 
-  private static long computeAttemptKey(LedgerEvent event) {
+  private static long computeIncarnationKey(LedgerEvent event) {
     return event.order().id().computeSeededHash() + event.sequence();
   }
 

@@ -116,7 +116,7 @@ public record ShardClient(Sender client, int index) {
 
   /**
    * Writes {@code groups} and reads them back. Returns those whose ID the shard has for another
-   * attempt, and throws if one is missing.
+   * incarnation, and throws if one is missing.
    */
   List<FinalGroup> writeOutcomes(List<FinalGroup> groups) {
     if (groups.isEmpty()) {
@@ -145,15 +145,15 @@ public record ShardClient(Sender client, int index) {
         throw new ClusterException(
             "shard %d did not store group \"%s\": repeat the command".formatted(index, id.text()));
       }
-      if (stored == null || isOtherAttempt(stored, group)) {
+      if (stored == null || isOtherIncarnation(stored, group)) {
         repeatedGroups.add(group);
       }
     }
     return repeatedGroups;
   }
 
-  /** After a rollback of the venues too, another attempt can have the same sequence number. */
-  private static boolean isOtherAttempt(FinalGroup stored, FinalGroup group) {
+  /** After a rollback of the venues too, another incarnation can have the same sequence number. */
+  private static boolean isOtherIncarnation(FinalGroup stored, FinalGroup group) {
     return (stored.sequence() == group.sequence()
             && (stored.isRebuilt()
                 || group.isRebuilt()

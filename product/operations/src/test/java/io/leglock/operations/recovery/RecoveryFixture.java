@@ -46,7 +46,7 @@ import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.runtime.control.RecordFile;
+import io.leglock.runtime.config.replication.RecordFile;
 import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.log.MemoryLog;

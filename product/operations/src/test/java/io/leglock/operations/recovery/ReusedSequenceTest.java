@@ -173,7 +173,7 @@ class ReusedSequenceTest {
   }
 
   @Test
-  void reportsNoSecondAttemptOfARenumberedGroupOfTheBackup() throws IOException {
+  void reportsNoSecondIncarnationOfARenumberedGroupOfTheBackup() throws IOException {
     Backup backup = saveBackup();
     cluster.appendLock(2, 0, createGroup("aborted", 2, 2), EntryType.RELEASED);
 
@@ -192,7 +192,7 @@ class ReusedSequenceTest {
   @ExpectedToFail(
       value = "journal/bugs/false-ran-twice-finding.md: only the backup links the two numbers",
       withExceptions = AssertionError.class)
-  void reportsNoSecondAttemptOfAGroupThatAnEarlierRecoveryRenumbered() throws IOException {
+  void reportsNoSecondIncarnationOfAGroupThatAnEarlierRecoveryRenumbered() throws IOException {
     Backup backup = saveBackup();
     cluster.appendLock(2, 0, createGroup("aborted", 2, 2), EntryType.RELEASED);
     var unusedRefusal = catchThrowable(() -> cluster.recoverShards(backup, 0));

@@ -18,7 +18,8 @@ import java.util.stream.Collectors;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * P2 and P4: a group has one attempt and one outcome, which equals the ledgers and stays visible.
+ * P2 and P4: a group has one incarnation and one outcome, which equals the ledgers and stays
+ * visible.
  */
 final class OutcomeRules {
   private final long toleranceMicros;
@@ -28,7 +29,7 @@ final class OutcomeRules {
   }
 
   void checkGroup(GroupRecords group, List<OrderLeg> legs, Findings findings) {
-    checkSingleAttempt(group.events(), findings);
+    checkSingleIncarnation(group.events(), findings);
     checkConflicts(group, legs, findings);
     Request outcome = group.findFirstOutcome();
     if (outcome != null) {
@@ -39,19 +40,20 @@ final class OutcomeRules {
     }
   }
 
-  private static void checkSingleAttempt(List<VenueEvent> events, Findings findings) {
+  private static void checkSingleIncarnation(List<VenueEvent> events, Findings findings) {
     long reservedLegs = 0;
-    VenueEvent attempt = null;
+    VenueEvent firstEvent = null;
     for (VenueEvent event : events) {
       if (event.sequence() >= 0) {
-        if (attempt != null
-            && (attempt.sequence() != event.sequence() || attempt.shard() != event.shard())) {
+        if (firstEvent != null
+            && (firstEvent.sequence() != event.sequence() || firstEvent.shard() != event.shard())) {
           findings.add(
               Rule.DUPLICATE_RESERVATION,
               "the ID ran as shard %d sequence %d and as shard %d sequence %d"
-                  .formatted(attempt.shard(), attempt.sequence(), event.shard(), event.sequence()));
+                  .formatted(
+                      firstEvent.shard(), firstEvent.sequence(), event.shard(), event.sequence()));
         }
-        attempt = event;
+        firstEvent = event;
       }
       if (event.type() == VenueEvent.Type.RESERVED) {
         for (OrderLeg leg : event.legs()) {

@@ -9,11 +9,11 @@ import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.runtime.config.ShardConfig;
 import io.leglock.runtime.config.TokenConfig;
 import io.leglock.runtime.config.YamlFiles;
-import io.leglock.runtime.control.ConfigActor;
-import io.leglock.runtime.control.ConfigLease;
-import io.leglock.runtime.control.ConfigRecord;
-import io.leglock.runtime.control.ConfigStore;
-import io.leglock.runtime.control.ConfigVersion;
+import io.leglock.runtime.config.replication.ConfigActor;
+import io.leglock.runtime.config.replication.ConfigLease;
+import io.leglock.runtime.config.replication.ConfigRecord;
+import io.leglock.runtime.config.replication.ConfigStore;
+import io.leglock.runtime.config.replication.ConfigVersion;
 import io.leglock.simulation.runtime.RunContext;
 import io.leglock.simulation.runtime.Scheduler;
 import io.leglock.simulation.runtime.SeededRandom;
@@ -108,7 +108,8 @@ public final class ConfigOperator {
     return hostsByProcess.entrySet().stream()
         .filter(
             entry ->
-                !entry.getValue().hasLease() || !entry.getValue().store.getMoves().isFinished())
+                !entry.getValue().hasLease()
+                    || !entry.getValue().store.getTransition().isFinished())
         .findFirst()
         .map(
             entry ->

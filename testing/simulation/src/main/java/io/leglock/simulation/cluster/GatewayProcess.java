@@ -16,7 +16,7 @@ import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.FeedPush;
 import io.leglock.protocol.message.client.IntakeNotice;
-import io.leglock.runtime.control.ConfigActor;
+import io.leglock.runtime.config.replication.ConfigActor;
 import io.leglock.simulation.runtime.EventLoop;
 import io.leglock.simulation.runtime.SimulatedProcess;
 import io.leglock.simulation.runtime.Violation;

@@ -1,7 +1,7 @@
 package io.leglock.simulation.cluster;
 
 import io.leglock.protocol.group.NameFormat;
-import io.leglock.runtime.control.ConfigRecord;
+import io.leglock.runtime.config.replication.ConfigRecord;
 import io.leglock.simulation.runtime.EventLoop;
 import io.leglock.simulation.runtime.SeededRandom;
 import io.leglock.simulation.runtime.SimulatedExecutor;

@@ -8,7 +8,7 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.runtime.config.VenueConfig;
-import io.leglock.runtime.control.ConfigActor;
+import io.leglock.runtime.config.replication.ConfigActor;
 import io.leglock.simulation.runtime.DiskFiles;
 import io.leglock.simulation.runtime.EventLoop;
 import io.leglock.simulation.runtime.Scheduler;

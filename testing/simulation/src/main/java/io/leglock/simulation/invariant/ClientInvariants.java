@@ -40,7 +40,7 @@ public final class ClientInvariants implements MessageObserver {
       return result ->
           history.checkGroup(
               result.outcome() == null,
-              Invariant.SINGLE_ATTEMPT,
+              Invariant.SINGLE_INCARNATION,
               group,
               "an ID reused with other legs got an outcome");
     }
@@ -59,13 +59,13 @@ public final class ClientInvariants implements MessageObserver {
       }
       history.checkGroup(
           !result.replayed() || group.submitCount > 1,
-          Invariant.SINGLE_ATTEMPT,
+          Invariant.SINGLE_INCARNATION,
           group,
           "the only submission was told that another began the group");
       if (result.outcome() != null && !result.replayed()) {
         history.checkGroup(
             ++group.originalResultCount == 1,
-            Invariant.SINGLE_ATTEMPT,
+            Invariant.SINGLE_INCARNATION,
             group,
             "two submissions were each told that they began the group");
       }

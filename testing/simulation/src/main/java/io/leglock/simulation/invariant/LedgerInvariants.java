@@ -39,7 +39,7 @@ public final class LedgerInvariants {
         group.ledgerStates.get(venue) == LockEvent.DISCARDED && event.event() == LockEvent.EXECUTED;
     history.checkGroup(
         !wasFinal || restoresDiscardedLock,
-        Invariant.SINGLE_ATTEMPT,
+        Invariant.SINGLE_INCARNATION,
         group,
         "a ledger event follows a final one");
     group.ledgerStates.put(venue, event.event());
@@ -52,7 +52,7 @@ public final class LedgerInvariants {
             "reserved at a venue that has answered ABORT");
         history.checkGroup(
             group.reservedFills.put(venue, event.fills()) == null,
-            Invariant.SINGLE_ATTEMPT,
+            Invariant.SINGLE_INCARNATION,
             group,
             "reserved twice at one venue");
         history.checkGroup(
