@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leglock.operations.Polling;
+import io.leglock.protocol.group.NameFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,23 +35,24 @@ class StoppingLeaderEndToEndTest {
     Path scenarioFile = Files.writeString(root.resolve("scenario.yaml"), SCENARIO);
     try (CliCluster cluster = new CliCluster(root.resolve("cluster"))) {
       cluster.runCommand(
-          "cluster up --shards 1 --lock-ttl-ms 20000 --scenario", scenarioFile.toString());
+          "cluster up --shards 1 --gateways 1 --lock-ttl-ms 20000 --scenario",
+          scenarioFile.toString());
       cluster.runCommand("cluster status --wait");
       String token = cluster.directory.readAdminToken();
       JsonNode status = cluster.fetchStatus();
-      assertThat(status.at("/shards/0/leader").asText()).isEqualTo("C0");
 
       CompletableFuture<CliCluster.Response> response =
           CompletableFuture.supplyAsync(
-              () -> cluster.sendUntilAnswered("C1", token, "/v1/groups", GROUP));
+              () -> cluster.sendUntilAnswered("G0", token, "/v1/groups", GROUP));
       Polling.waitUntilClear(
           CliCluster.TIMEOUT,
           () -> {
             JsonNode body =
-                cluster.sendRequest("C1", token, "/v1/groups/slow?account=A0007", null).body();
+                cluster.sendRequest("G0", token, "/v1/groups/slow?account=A0007", null).body();
             return body.path("status").asText().equals("PENDING") ? null : body.toString();
           });
-      CliProcess.sendSignal("TERM", status.at("/processes/0/pid").asLong());
+      int leader = NameFormat.COORDINATOR.parse(status.at("/shards/0/leader").asText());
+      CliProcess.sendSignal("TERM", status.at("/processes/" + leader + "/pid").asLong());
 
       JsonNode outcome = response.join().body();
       assertThat(outcome.path("status").asText()).as("%s", outcome).isEqualTo("COMMITTED");
