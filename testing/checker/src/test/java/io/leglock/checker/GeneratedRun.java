@@ -10,6 +10,7 @@ import io.leglock.checker.model.OrderLeg;
 import io.leglock.checker.model.Request;
 import io.leglock.checker.model.Rule;
 import io.leglock.checker.model.Split;
+import io.leglock.checker.model.TtlGrants;
 import io.leglock.checker.model.VenueEvent;
 import io.leglock.checker.partition.AuditInput;
 import io.leglock.checker.partition.Resources;
@@ -31,6 +32,7 @@ public final class GeneratedRun {
   public static final AuditSettings SETTINGS =
       new AuditSettings(
           50,
+          TtlGrants.NONE,
           0,
           AuditSettings.DEFAULT_MAX_RESTART_MS,
           RunBuilder.toMicros(1_000),

@@ -8,6 +8,7 @@ import io.leglock.checker.model.Names;
 import io.leglock.checker.model.OrderLeg;
 import io.leglock.checker.model.Request;
 import io.leglock.checker.model.Rule;
+import io.leglock.checker.model.TtlGrants;
 import io.leglock.checker.model.VenueEvent;
 import io.leglock.checker.partition.AuditInput;
 import io.leglock.checker.partition.Resources;
@@ -17,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -39,6 +41,7 @@ public final class RunBuilder {
   private List<String> replicas = List.of("C0", "C1", "C2");
   boolean hasWitnesses = true;
   private int toleranceMs;
+  private TtlGrants ttlGrants = TtlGrants.NONE;
   private long decidedMicros = Request.NO_TIME;
   private int followedAccount = Request.NO_ACCOUNT;
 
@@ -57,7 +60,16 @@ public final class RunBuilder {
     return this;
   }
 
+  RunBuilder setTtlGrants(TtlGrants newTtlGrants) {
+    ttlGrants = newTtlGrants;
+    return this;
+  }
+
+  /** Adds a lock, and configures {@code venue} to grant {@code ttlMs}. */
   RunBuilder addLock(int venue, int atMs, int ttlMs) {
+    if (ttlMs != VenueEvent.CLUSTER_TTL) {
+      ttlGrants = new TtlGrants(Map.of(venue, ttlMs), 0);
+    }
     List<OrderLeg> legs = List.of(LEGS.get(venue).withoutLimit());
     events.add(
         new VenueEvent(
@@ -201,6 +213,7 @@ public final class RunBuilder {
     AuditSettings settings =
         new AuditSettings(
             50,
+            ttlGrants,
             toleranceMs,
             AuditSettings.DEFAULT_MAX_RESTART_MS,
             ORIGIN_MICROS,

@@ -32,6 +32,7 @@ import io.leglock.checker.model.LegFill;
 import io.leglock.checker.model.OrderLeg;
 import io.leglock.checker.model.Request;
 import io.leglock.checker.model.Rule;
+import io.leglock.checker.model.TtlGrants;
 import io.leglock.checker.model.VenueEvent;
 import io.leglock.checker.model.Violation;
 import io.leglock.checker.result.AuditResult;
@@ -185,6 +186,17 @@ class SafetyRulesTest {
     assertThat(result.violations().countsByRule().keySet())
         .isSubsetOf(Rule.LATE_DECISION)
         .hasSize(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 75, 0, 0", "1, 74, 0, 1", "0, 100, 0, 1", "1, 50, 75, 0", "1, 50, 74, 1"})
+  void limitsALedgersTtlToTheConfiguredOne(
+      int venue, int ttlMs, int temporaryTtlMs, int expectedCount) {
+    RunBuilder run =
+        createDecision(/* secondTtlMs= */ 100, /* decidedMs= */ 80)
+            .setTtlGrants(new TtlGrants(Map.of(venue, ttlMs), temporaryTtlMs));
+
+    assertThat(run.findBrokenRules()).isSubsetOf(Rule.LATE_DECISION).hasSize(expectedCount);
   }
 
   @ParameterizedTest

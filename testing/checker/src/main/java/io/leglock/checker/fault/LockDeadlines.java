@@ -49,9 +49,9 @@ public final class LockDeadlines {
   /**
    * Returns the deadline that holds without any fault. {@link VenueEvent} describes {@code ttlMs}.
    */
-  public long computeNormalDeadline(long firstReservedMicros, int ttlMs) {
+  public long computeNormalDeadline(long firstReservedMicros, int venue, int ttlMs) {
     return firstReservedMicros
-        + settings.resolveTtlMicros(ttlMs)
+        + settings.resolveTtlMicros(venue, ttlMs)
         + RECOVERY_MICROS
         + toleranceMicros;
   }
@@ -62,7 +62,8 @@ public final class LockDeadlines {
    */
   public long computeExtendedDeadline(
       GroupRecords group, List<OrderLeg> legs, VenueLock lock, long firstReservedMicros) {
-    long contactMicros = firstReservedMicros + settings.resolveTtlMicros(lock.ttlMs());
+    long contactMicros =
+        firstReservedMicros + settings.resolveTtlMicros(lock.venue(), lock.ttlMs());
     // An old disk may have lost the lock's first final event, so nothing before it is evidence.
     for (Fault fault : listRestarts(lock.venue())) {
       if (fault.kind() == Fault.Kind.DISK_LOSS

@@ -16,6 +16,7 @@ import java.util.List;
  */
 public record AuditSettings(
     int lockTtlMs,
+    TtlGrants ttlGrants,
     int clockToleranceMs,
     int maxRestartMs,
     long measuredStartMicros,
@@ -53,6 +54,7 @@ public record AuditSettings(
   public static AuditSettings ofFaultlessRun(int lockTtlMs) {
     return new AuditSettings(
         lockTtlMs,
+        TtlGrants.NONE,
         0,
         DEFAULT_MAX_RESTART_MS,
         0,
@@ -64,9 +66,12 @@ public record AuditSettings(
         0);
   }
 
-  /** Returns the TTL of a lock whose RESERVED event has {@code ttlMs}. */
-  public long resolveTtlMicros(int ttlMs) {
-    return (ttlMs == VenueEvent.CLUSTER_TTL ? lockTtlMs : ttlMs) * 1000L;
+  /** Returns the {@code ttlMs} of a RESERVED event, limited to what {@code venue} may grant. */
+  public long resolveTtlMicros(int venue, int ttlMs) {
+    return 1000L
+        * (ttlMs == VenueEvent.CLUSTER_TTL
+            ? lockTtlMs
+            : Math.min(ttlMs, ttlGrants.getMaxTtlMs(venue, lockTtlMs)));
   }
 
   /** Returns until when {@code fault} excuses a delay. A slow recovery does not excuse itself. */

@@ -166,7 +166,7 @@ public final class StatisticsRecorder {
     }
     long heldMicros = lock.endMicros() - lock.startMicros();
     result.lockMicros().recordValue(heldMicros);
-    long overrunMicros = heldMicros - settings.resolveTtlMicros(lock.ttlMs());
+    long overrunMicros = heldMicros - settings.resolveTtlMicros(lock.venue(), lock.ttlMs());
     if (overrunMicros > 0) {
       result.overrunMicros().recordValue(overrunMicros);
       result.addCount(Count.EXECUTIONS_AFTER_TTL, lock.executed() ? 1 : 0);

@@ -31,7 +31,7 @@ final class LeaseRules {
     }
     for (VenueLock lock : locks) {
       long ageMicros = decidedMicros - lock.startMicros();
-      long ttlMicros = settings.resolveTtlMicros(lock.ttlMs());
+      long ttlMicros = settings.resolveTtlMicros(lock.venue(), lock.ttlMs());
       if (ageMicros > ttlMicros + toleranceMicros) {
         findings.add(
             Rule.LATE_DECISION,

@@ -59,10 +59,13 @@ final class StartedGroupRules {
         progressMicros = Math.max(progressMicros, event.hostMicros());
       }
     }
-    long deadlineMicros = deadlines.computeNormalDeadline(progressMicros, VenueEvent.CLUSTER_TTL);
+    long deadlineMicros =
+        deadlines.computeNormalDeadline(progressMicros, /* venue= */ 0, VenueEvent.CLUSTER_TTL);
     for (VenueEvent event : group.events()) {
       deadlineMicros =
-          Math.max(deadlineMicros, deadlines.computeNormalDeadline(progressMicros, event.ttlMs()));
+          Math.max(
+              deadlineMicros,
+              deadlines.computeNormalDeadline(progressMicros, event.venue(), event.ttlMs()));
     }
     if (request.sentMicros() > deadlineMicros
         && !faults.affectsShard(shard, request.sentMicros(), request.answeredMicros())

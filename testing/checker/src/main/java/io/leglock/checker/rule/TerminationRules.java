@@ -24,7 +24,8 @@ final class TerminationRules {
     long startMicros = VenueLock.findFirstStartMicros(locks);
     List<VenueLock> excusedLocks = new ArrayList<>();
     for (VenueLock lock : locks) {
-      if (lock.endMicros() <= deadlines.computeNormalDeadline(startMicros, lock.ttlMs())) {
+      if (lock.endMicros()
+          <= deadlines.computeNormalDeadline(startMicros, lock.venue(), lock.ttlMs())) {
         continue;
       }
       long deadlineMicros = deadlines.computeExtendedDeadline(group, legs, lock, startMicros);

@@ -3,6 +3,7 @@ package io.leglock.harness.audit;
 import io.leglock.checker.Checker;
 import io.leglock.checker.input.InputFiles;
 import io.leglock.checker.model.AuditSettings;
+import io.leglock.checker.model.TtlGrants;
 import io.leglock.checker.partition.AuditInput;
 import io.leglock.checker.partition.Resources;
 import io.leglock.checker.result.AuditResult;
@@ -16,11 +17,24 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Feeds the ledgers on the venues' disks to the checker, without an export in between. */
 public final class ClusterAudit {
   private ClusterAudit() {}
+
+  public static TtlGrants readTtlGrants(ClusterConfig config, int maxTemporaryTtlMs) {
+    Map<Integer, Integer> ttlsMsByVenue = new HashMap<>();
+    for (var venue : config.venues()) {
+      Integer ttlMs = venue.getVenueConfig().lockTtlMs();
+      if (ttlMs != null) {
+        ttlsMsByVenue.put(venue.getIndex(), ttlMs);
+      }
+    }
+    return new TtlGrants(ttlsMsByVenue, maxTemporaryTtlMs);
+  }
 
   public static AuditResult audit(
       List<StoredLedger> ledgers,

@@ -96,6 +96,7 @@ final class RunAudit {
     Scenario scenario = context.scenario();
     return new AuditSettings(
         scenario.cluster().lockTtlMs(),
+        ClusterAudit.readTtlGrants(config, scenario.getMaxTemporaryTtlMs()),
         (int) Math.ceil(2 * errorMicros / 1e3),
         // A process that shares its core with others starts that many times slower.
         AuditSettings.DEFAULT_MAX_RESTART_MS

@@ -88,6 +88,14 @@ public record Scenario(
     return streamAllFaults().mapToInt(FaultSpec::groupCount).max().orElse(0);
   }
 
+  /** Returns the longest {@code lockTtlMs} that a fault sets, or 0. */
+  public int getMaxTemporaryTtlMs() {
+    return streamAllFaults()
+        .mapToInt(
+            fault -> fault.settings().get("lockTtlMs") instanceof Number ttl ? ttl.intValue() : 0)
+        .reduce(0, Math::max);
+  }
+
   public boolean hasAction(FaultSpec.Action action) {
     return streamAllFaults().anyMatch(fault -> fault.action() == action);
   }

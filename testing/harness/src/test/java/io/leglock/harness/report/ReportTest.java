@@ -13,6 +13,7 @@ import io.leglock.checker.model.LegFill;
 import io.leglock.checker.model.OrderLeg;
 import io.leglock.checker.model.Request;
 import io.leglock.checker.model.Split;
+import io.leglock.checker.model.TtlGrants;
 import io.leglock.checker.model.VenueEvent;
 import io.leglock.checker.partition.Resources;
 import io.leglock.checker.result.AuditResult;
@@ -120,6 +121,7 @@ class ReportTest {
     AuditSettings settings =
         new AuditSettings(
             50,
+            TtlGrants.NONE,
             0,
             AuditSettings.DEFAULT_MAX_RESTART_MS,
             toMicros(0),

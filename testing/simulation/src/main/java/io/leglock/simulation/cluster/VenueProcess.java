@@ -79,6 +79,7 @@ public final class VenueProcess extends NodeProcess implements ConfigHost.Consum
   public void updateSettings(VenueSettings newSettings) {
     settings = newSettings;
     VenueConfig config = getDistantSettings().toConfig();
+    cluster.getLeaseInvariants().onTtlConfigured(getIndex(), config.toLeaseTerms().lockTtlMs());
     submitToVenue(running -> running.updateSettings(config));
   }
 

@@ -6,7 +6,9 @@ import io.leglock.protocol.message.commit.LeaseTerms;
 import io.leglock.simulation.runtime.Scheduler;
 import io.leglock.simulation.runtime.Violation.Invariant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /** Checks on true time that COMMIT is decided within the TTL of every lock. */
@@ -24,7 +26,10 @@ public final class LeaseInvariants {
   /** The true time at which a leader first gave each wall-clock time to a log entry. */
   private final Map<Long, Long> trueTimesNsByEntryMs = new HashMap<>();
 
+  private final Set<Grant> configuredGrants = new HashSet<>();
   private long excusedUntilNs;
+
+  private record Grant(int venue, int ttlMs) {}
 
   public LeaseInvariants(History history, LongSupplier trueTimeNs, int clusterTtlMs) {
     this.history = history;
@@ -50,7 +55,17 @@ public final class LeaseInvariants {
     excusedUntilNs = Math.min(excusedUntilNs, trueTimeNs.getAsLong() + MAX_SAMPLE_AGE_NS);
   }
 
-  void onReserved(GroupHistory group, LedgerEvent event) {
+  public void onTtlConfigured(int venue, int ttlMs) {
+    configuredGrants.add(new Grant(venue, ttlMs));
+  }
+
+  void onReserved(GroupHistory group, int venue, LedgerEvent event) {
+    history.checkGroup(
+        event.grantedTtlMs() == LeaseTerms.CLUSTER_TTL
+            || configuredGrants.contains(new Grant(venue, event.grantedTtlMs())),
+        Invariant.LEASE,
+        group,
+        "a lock has a TTL that its venue was never configured to grant");
     long ttlNs =
         LeaseTerms.resolveTtlMs(event.grantedTtlMs(), clusterTtlMs) * Scheduler.MILLISECOND_NS;
     long startNs = event.hostMicros() * Scheduler.MICROSECOND_NS + LEDGER_RESOLUTION_NS;

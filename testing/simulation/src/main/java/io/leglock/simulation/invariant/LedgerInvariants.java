@@ -60,7 +60,7 @@ public final class LedgerInvariants {
             Invariant.FILLS,
             group,
             "a lock misses a leg's quantity or limit");
-        leases.onReserved(group, event);
+        leases.onReserved(group, venue, event);
         lowestVotedSequences.merge(
             new VenueShard(venue, event.shard()), event.sequence(), Math::min);
       }

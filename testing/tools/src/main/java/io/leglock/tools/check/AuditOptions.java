@@ -4,6 +4,7 @@ import io.leglock.checker.format.FaultFile;
 import io.leglock.checker.model.AuditSettings;
 import io.leglock.checker.model.Fault;
 import io.leglock.checker.model.Split;
+import io.leglock.checker.model.TtlGrants;
 import io.leglock.checker.partition.Resources;
 import io.leglock.harness.audit.ClusterAudit;
 import io.leglock.protocol.group.NameFormat;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -33,6 +35,13 @@ final class AuditOptions {
       paramLabel = "MS",
       description = "The lock TTL (default: the cluster's, or " + DEFAULT_LOCK_TTL_MS + ").")
   private @Nullable Integer lockTtlMs;
+
+  @Option(
+      names = "--max-venue-ttl-ms",
+      paramLabel = "MS",
+      description =
+          "The longest TTL that any venue may have granted (default: its configured one).")
+  private int maxVenueTtlMs;
 
   @Option(
       names = "--clock-tolerance-ms",
@@ -92,6 +101,9 @@ final class AuditOptions {
     return new AuditSettings(
         Objects.requireNonNullElse(
             lockTtlMs, config == null ? DEFAULT_LOCK_TTL_MS : config.lockTtlMs()),
+        config == null
+            ? new TtlGrants(Map.of(), maxVenueTtlMs)
+            : ClusterAudit.readTtlGrants(config, maxVenueTtlMs),
         clockToleranceMs,
         maxRestartMs,
         measuredStartMicros,
