@@ -228,11 +228,16 @@ record RecoveryService(ShardContext context, FeedReader feedReader, FragmentBuff
               + " rebuilt groups are incomplete: repeat the command on empty data directories");
       return;
     }
+    CreditRecovery credit =
+        new CreditRecovery(context.lane().getPolicy(), context.lane().getUnixTimeMs());
+    newGroups.forEach(credit::addGroup);
+    completedGroups.forEach(credit::addGroup);
     completedGroups.addAll(listOpenGroupsToDrop(change));
     proposeCommands(
         requester,
         List.of(
             new Command.CompleteGroups(completedGroups),
+            new Command.RestoreCredit(state.getOutcomeCount(), credit.listCharges()),
             new Command.Recover(
                 state.getOutcomeCount(),
                 change.withGroups(newGroups),

@@ -29,6 +29,7 @@ import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.replica.ArchivePage;
 import io.leglock.protocol.message.replica.ArchiveRequest;
+import io.leglock.protocol.message.replica.CreditReport;
 import io.leglock.protocol.message.replica.RatePermitReply;
 import io.leglock.protocol.message.replica.RatePermitRequest;
 import io.leglock.protocol.message.replica.Relay;
@@ -253,6 +254,8 @@ final class ShardReplica {
       leader.onRatePermitRequest(sender, request);
     } else if (message instanceof RatePermitReply reply && leader != null) {
       leader.onRatePermitReply(reply);
+    } else if (message instanceof CreditReport report && leader != null) {
+      leader.onCreditReport(report);
     } else if (message instanceof ArchiveRequest request) {
       lifecycle.archiveSource.onRequest(sender, request);
     } else if (message instanceof ArchivePage page) {

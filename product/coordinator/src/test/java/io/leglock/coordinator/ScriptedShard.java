@@ -47,6 +47,7 @@ import io.leglock.storage.log.MemoryLog;
 import io.leglock.storage.memory.MemoryDisk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,6 +96,12 @@ final class ScriptedShard implements ReplicaHost, Replica {
   }
 
   ScriptedShard(ShardArchive archive, int lockTtlMs, AccountLimits... limits) {
+    this(archive, lockTtlMs, 0, 1, limits);
+  }
+
+  /** Creates shard {@code index} of {@code shardCount}. */
+  ScriptedShard(
+      ShardArchive archive, int lockTtlMs, int index, int shardCount, AccountLimits... limits) {
     List<Integer> nodes = List.of(0, 1, 2);
     Topology topology =
         new Topology(
@@ -103,7 +110,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
             1,
             List.of(),
             List.of(),
-            List.of(new ShardPlacement(nodes, nodes)));
+            Collections.nCopies(shardCount, new ShardPlacement(nodes, nodes)));
     lane =
         new LaneContext(
             Address.ofCoordinator(0, 0),
@@ -116,7 +123,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
             new Metrics(),
             () -> unixTimeMs);
     lane.nowNs = 1_000 * MILLISECOND_NS;
-    shard = new ShardReplica(0, lane, this, archive, notice -> {});
+    shard = new ShardReplica(index, lane, this, archive, notice -> {});
   }
 
   static Group createGroup(int account, String id) {

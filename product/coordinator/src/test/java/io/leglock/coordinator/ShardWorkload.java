@@ -4,6 +4,8 @@ import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountLimits;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.credit.CreditLimit;
+import io.leglock.protocol.feed.AccountSet;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
@@ -45,6 +47,7 @@ final class ShardWorkload {
     TEXT_IDS,
     TRADE_DATES,
     LIMITS,
+    CREDIT_LIMITS,
     NET_COST,
     RATE_LIMITS
   }
@@ -82,7 +85,12 @@ final class ShardWorkload {
             hasLimits ? Map.of("USD", new BigDecimal("25000000.50")) : Map.of(),
             hasLimits ? new BigDecimal("2.5") : null,
             features.contains(Feature.RATE_LIMITS) ? 100_000 : Long.MAX_VALUE);
-    policy = new AccessPolicy(grants, List.of(limits), markets);
+    CreditLimit creditLimit =
+        new CreditLimit("each", AccountSet.ALL, true, "USD", CreditLimit.MAX_AMOUNT, 0, 0);
+    policy =
+        new AccessPolicy(grants, List.of(limits), markets)
+            .withCreditLimits(
+                features.contains(Feature.CREDIT_LIMITS) ? List.of(creditLimit) : List.of());
   }
 
   private static Markets addNames(Markets numbered) {

@@ -1,6 +1,7 @@
 package io.leglock.protocol.access;
 
 import io.leglock.protocol.codec.Sha256;
+import io.leglock.protocol.credit.CreditLimit;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.market.TradingStatus;
 import io.leglock.protocol.market.VenueSchedule;
@@ -17,7 +18,16 @@ public record AccessPolicy(
     Map<String, Grant> grantsByTokenHash,
     List<AccountLimits> limits,
     Markets markets,
-    Map<Integer, VenueSchedule> schedulesByVenue) {
+    Map<Integer, VenueSchedule> schedulesByVenue,
+    List<CreditLimit> creditLimits) {
+  public AccessPolicy(
+      Map<String, Grant> grantsByTokenHash,
+      List<AccountLimits> limits,
+      Markets markets,
+      Map<Integer, VenueSchedule> schedulesByVenue) {
+    this(grantsByTokenHash, limits, markets, schedulesByVenue, List.of());
+  }
+
   public AccessPolicy(
       Map<String, Grant> grantsByTokenHash, List<AccountLimits> limits, Markets markets) {
     this(grantsByTokenHash, limits, markets, Map.of());
@@ -25,6 +35,10 @@ public record AccessPolicy(
 
   public AccessPolicy(Map<String, Grant> grantsByTokenHash, List<AccountLimits> limits) {
     this(grantsByTokenHash, limits, Markets.NUMBERED);
+  }
+
+  public AccessPolicy withCreditLimits(List<CreditLimit> newLimits) {
+    return new AccessPolicy(grantsByTokenHash, limits, markets, schedulesByVenue, newLimits);
   }
 
   public @Nullable Grant findGrant(String token) {

@@ -61,6 +61,7 @@ import io.leglock.protocol.message.path.TunnelRequest;
 import io.leglock.protocol.message.replica.ArchivePage;
 import io.leglock.protocol.message.replica.ArchiveRequest;
 import io.leglock.protocol.message.replica.ConsensusMessage;
+import io.leglock.protocol.message.replica.CreditReport;
 import io.leglock.protocol.message.replica.RatePermitReply;
 import io.leglock.protocol.message.replica.RatePermitRequest;
 import io.leglock.protocol.message.replica.Relay;
@@ -115,6 +116,7 @@ public enum MessageType {
   PEER_HEARTBEAT(34, 7, PeerHeartbeat::decode),
   RATE_PERMIT_REQUEST(35, 7, RatePermitRequest::decode),
   RATE_PERMIT_REPLY(36, 7, RatePermitReply::decode),
+  CREDIT_REPORT(115, 7, CreditReport::decode),
   CONFIG_MESSAGE(37, 7, ConfigMessage::decode),
   INTENT_REQUEST(38, 7, IntentRequest::decode),
   INTENT_REPORT(39, 7, IntentReport::decode),

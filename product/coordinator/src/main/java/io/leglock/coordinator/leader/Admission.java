@@ -50,6 +50,7 @@ final class Admission {
   private final VenueLinks venueLinks;
   private final LeaderMetrics metrics;
   private final RatePermits ratePermits;
+  private final CreditGate credit;
   private final RollbackDetector rollbackDetector;
   private final RefusalSender refusalSender;
   private final FloodDetector floodDetector = new FloodDetector();
@@ -57,7 +58,7 @@ final class Admission {
   private final IntakeLimit intakeLimit;
   private final PreTradeLimits limits;
 
-  /** The submissions that wait in a queue or for a rate permit. */
+  /** The submissions that wait in a queue, for a rate permit or for credit. */
   private final Map<GroupId, Submission> waitingById = new LinkedHashMap<>();
 
   private boolean suspended;
@@ -68,6 +69,7 @@ final class Admission {
       LeaderGroups groups,
       VenueLinks venueLinks,
       RatePermits ratePermits,
+      CreditGate credit,
       RollbackDetector rollbackDetector,
       KillSwitches killSwitches,
       TradeDateAdmission tradeDates,
@@ -85,6 +87,7 @@ final class Admission {
     this.venueLinks = venueLinks;
     this.metrics = metrics;
     this.ratePermits = ratePermits;
+    this.credit = credit;
     this.rollbackDetector = rollbackDetector;
     this.refusalSender = new RefusalSender(context);
   }
@@ -200,11 +203,15 @@ final class Admission {
     if (queue != null) {
       refusal = scheduler.requestEntry(queue);
     }
-    if (refusal != null && !shouldLogAbort(submit)) {
+    if (CreditGate.isShortage(refusal)) {
+      awaitCredit(addWaitingSubmission(requester, submit), needsPermit);
+    } else if (refusal != null && !shouldLogAbort(submit)) {
       refuseRequest(requester, terms, refusal);
     } else if (refusal == null && needsPermit) {
       Submission submission = addWaitingSubmission(requester, submit);
-      ratePermits.requestPermit(terms.getAccount(), result -> onPermitResult(submission, result));
+      ratePermits.requestPermit(
+          terms.getAccount(),
+          result -> resumeSubmission(submission, result, /* needsPermit= */ false));
     } else if (refusal == null && queue != null) {
       metrics.countQueuedGroup();
       scheduler.enqueueSubmission(queue, addWaitingSubmission(requester, submit));
@@ -219,15 +226,21 @@ final class Admission {
     return submission;
   }
 
-  private void onPermitResult(Submission submission, @Nullable Refusal refusal) {
+  private void awaitCredit(Submission submission, boolean needsPermit) {
+    waitingById.put(submission.id, submission);
+    credit.awaitCredit(
+        submission.startDeadlineNs, result -> resumeSubmission(submission, result, needsPermit));
+  }
+
+  private void resumeSubmission(
+      Submission submission, @Nullable Refusal refusal, boolean needsPermit) {
     waitingById.remove(submission.id);
     if (refusal != null) {
       refuseSubmission(submission, refusal);
       return;
     }
     // The submission has kept the ID out of the archive, but every other check may now fail.
-    submission.forEachRequest(
-        (requester, submit) -> submitGroup(requester, submit, /* needsPermit= */ false));
+    submission.forEachRequest((requester, submit) -> submitGroup(requester, submit, needsPermit));
   }
 
   /** Begins, refuses or redirects a submission that has left its queue. */
@@ -240,6 +253,8 @@ final class Admission {
     Refusal refusal = shortage != null ? shortage : findRefusal(submission.submit);
     if (refusal == null) {
       beginSubmission(submission, /* isRefused= */ false);
+    } else if (CreditGate.isShortage(refusal)) {
+      awaitCredit(submission, /* needsPermit= */ false);
     } else {
       refuseSubmission(submission, refusal);
     }
@@ -329,11 +344,12 @@ final class Admission {
       group.setFlag(Flag.REFUSED, true);
     } else {
       scheduler.acquireCapacity(group);
+      credit.holdCheckedAmounts(group);
     }
     return group;
   }
 
-  /** Returns the first failed check that no wait would pass. */
+  /** Returns the first failed check that no wait in a queue would pass. */
   private @Nullable Refusal findRefusal(SubmitView submit) {
     GroupView group = submit.getGroup();
     Refusal dateRefusal = tradeDates.findRefusal(group.id());
@@ -357,6 +373,7 @@ final class Admission {
     }
     Refusal refusal = limits.checkGroup(group, submit.getDetails());
     refusal = refusal != null ? refusal : scheduler.findImmediateRefusal(group);
-    return refusal != null ? refusal : ReserveGate.findRefusal(context, venueLinks, group);
+    refusal = refusal != null ? refusal : ReserveGate.findRefusal(context, venueLinks, group);
+    return refusal != null ? refusal : credit.checkGroup(group, submit.getDetails());
   }
 }

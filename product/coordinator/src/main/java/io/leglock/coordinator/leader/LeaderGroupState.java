@@ -106,6 +106,7 @@ final class LeaderGroupState {
   private @Nullable List<Requester> laterRequesters;
   private long @Nullable [] reserveTimesNs;
   StageTimer.@Nullable Sample sample;
+  @Nullable CreditHold creditHold;
 
   LeaderGroupState(LeaderGroups owner) {
     this.owner = owner;

@@ -33,6 +33,7 @@ import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.ResolvedView;
 import io.leglock.protocol.message.commit.Throttled;
 import io.leglock.protocol.message.commit.VoteView;
+import io.leglock.protocol.message.replica.CreditReport;
 import io.leglock.protocol.message.replica.RatePermitReply;
 import io.leglock.protocol.message.replica.RatePermitRequest;
 import io.leglock.protocol.message.session.LogonReply;
@@ -60,6 +61,7 @@ public final class ShardLeader implements GroupListener {
   private final LeaderMetrics metrics;
   private final RateCounter rateCounter;
   private final RatePermits ratePermits;
+  private final CreditGate credit;
   private final StageTimer stageTimer;
   private final SequenceReplicator sequenceReplicator;
   private final ControlReplicator controlReplicator;
@@ -101,6 +103,7 @@ public final class ShardLeader implements GroupListener {
     this.metrics = new LeaderMetrics(lane.getMetrics(), context.shard());
     this.rateCounter = new RateCounter(lane);
     this.ratePermits = new RatePermits(context, term);
+    this.credit = new CreditGate(context, log, term);
     this.sequenceReplicator =
         new SequenceReplicator(context, log, groups, venueLinks, rollbackDetector);
     this.controlReplicator = new ControlReplicator(context, log, sequenceReplicator);
@@ -114,12 +117,13 @@ public final class ShardLeader implements GroupListener {
             groups,
             venueLinks,
             ratePermits,
+            credit,
             rollbackDetector,
             killSwitches,
             tradeDates,
             metrics);
     this.stageTimer = new StageTimer(lane, context.outcomeOutbox());
-    this.voting = new Voting(context, log, groups);
+    this.voting = new Voting(context, log, groups, credit);
     this.reserveGate = new ReserveGate(context, log, groups, voting, sequenceReplicator);
     this.settlement = new Settlement(context, log, groups);
     this.ballots = new BallotResponder(context, log, groups, voting, settlement, rollbackDetector);
@@ -184,6 +188,7 @@ public final class ShardLeader implements GroupListener {
   @Override
   public void onCommitDecided(OpenGroup open) {
     LeaderGroupState group = groups.getGroup(open.getSequence());
+    credit.releaseHold(group);
     stageTimer.onCommitDecided(group);
     settlement.sendConfirms(group);
   }
@@ -196,6 +201,7 @@ public final class ShardLeader implements GroupListener {
       stageTimer.onCommitted(group);
       metrics.countCommit(lane.getNowNs() - group.admittedNs);
     } else {
+      credit.releaseHold(group);
       admission.onAbort(group, abortReason);
       metrics.countAbort(abortReason);
     }
@@ -287,6 +293,10 @@ public final class ShardLeader implements GroupListener {
     rateCounter.onRequest(sender, request);
   }
 
+  public void onCreditReport(CreditReport report) {
+    credit.exchange.onReport(report);
+  }
+
   public void onRatePermitReply(RatePermitReply reply) {
     ratePermits.onReply(reply);
   }
@@ -339,6 +349,7 @@ public final class ShardLeader implements GroupListener {
       controlReplicator.poll();
       quorumUpdater.poll();
       ratePermits.poll();
+      credit.exchange.poll();
       admission.poll();
       voting.poll();
       settlement.poll();

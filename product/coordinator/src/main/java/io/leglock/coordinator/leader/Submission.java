@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 
-/** A new group that waits in a queue or for a rate permit. */
+/** A new group that waits in a queue, for a rate permit or for credit. */
 final class Submission {
   /** The first request, as a copy. */
   final SubmitView submit;

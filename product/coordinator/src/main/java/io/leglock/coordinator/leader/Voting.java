@@ -38,9 +38,11 @@ final class Voting {
   private final ReserveSender reserves;
   private final FillCollector fillCollector = new FillCollector();
   private final PreTradeLimits limits;
+  private final CreditGate credit;
   private final InstructionView release = new InstructionView();
 
-  Voting(ShardContext context, CommandLog log, LeaderGroups groups) {
+  Voting(ShardContext context, CommandLog log, LeaderGroups groups, CreditGate credit) {
+    this.credit = credit;
     this.shard = context.shard();
     this.lane = context.lane();
     this.log = log;
@@ -155,6 +157,10 @@ final class Voting {
             : null;
     if (exceededLimit != null) {
       abortIfUndecided(group, AbortReason.of(exceededLimit));
+      return;
+    }
+    if (!credit.tryChargeFills(group, fillCollector)) {
+      abortIfUndecided(group, AbortReason.of(AbortCode.LIMIT_EXCEEDED));
       return;
     }
     group.setProposal(Proposal.COMMIT);

@@ -8,6 +8,7 @@ import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.codec.MalformedDataException;
+import io.leglock.protocol.credit.CreditEpoch;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
@@ -48,6 +49,7 @@ public sealed interface Command extends Encodable {
       case RecordOutcome.CODE ->
           new RecordOutcome(in.readLong(), in.readNullable(AbortReason::decode));
       case Settle.CODE -> new Settle(in.readLong());
+      case ChargeCredit.CODE -> new ChargeCredit(in.readLong(), Encoded.wrapNext(in));
       default -> decodeChange(code, in);
     };
   }
@@ -79,6 +81,16 @@ public sealed interface Command extends Encodable {
           new RecordHaltChange(in.readOptionalIndex(), in.readBoolean(), in.readString());
       case RecordHaltCall.CODE -> new RecordHaltCall(Halt.decode(in));
       case SetConfigVersion.CODE -> new SetConfigVersion(LoggedConfig.decode(in));
+      case TransferCredit.CODE ->
+          new TransferCredit(
+              in.readFixedLong(),
+              in.readInt(),
+              CreditEpoch.decode(in),
+              in.readInt(),
+              in.readLong(),
+              in.readLong());
+      case RestoreCredit.CODE ->
+          new RestoreCredit(in.readLong(), in.readList(CreditCharge::decode));
       default -> throw new MalformedDataException("unknown shard command code " + code);
     };
   }
@@ -115,6 +127,65 @@ public sealed interface Command extends Encodable {
     @Override
     public void encode(Encoder out) {
       writeHeader(out, sequence).write(outcome);
+    }
+  }
+
+  /** Adds the {@code charges} of a group whose COMMIT follows. An abort refunds them. */
+  record ChargeCredit(long sequence, Encoded<CreditCharge> charges) implements Command {
+    static final int CODE = 63;
+
+    /** Writes what precedes the length of the charges. */
+    public static Encoder writeHeader(Encoder out, long sequence) {
+      return out.writeInt(CODE).writeLong(sequence);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      writeHeader(out, sequence).write(charges);
+    }
+  }
+
+  /**
+   * Advances a credit counter to {@code epoch}, and raises its totals for the shard {@code peer}.
+   */
+  record TransferCredit(
+      long counterId, int epochDay, CreditEpoch epoch, int peer, long given, long received)
+      implements Change {
+    private static final int CODE = 64;
+
+    @Override
+    public void applyTo(ShardState state, int term) {
+      state.credit.updateTransfers(counterId, epochDay, epoch, peer, given, received);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.writeInt(CODE).writeFixedLong(counterId).writeInt(epochDay).write(epoch);
+      out.writeInt(peer).writeLong(given).writeLong(received);
+    }
+  }
+
+  /** Adds the charges of the groups of the {@link Recover} that follows, if that applies. */
+  record RestoreCredit(long expectedOutcomeCount, List<CreditCharge> charges) implements Change {
+    private static final int CODE = 65;
+
+    @Override
+    public void applyTo(ShardState state, int term) {
+      if (state.getStop() != null && state.getOutcomeCount() == expectedOutcomeCount) {
+        charges.forEach(
+            charge ->
+                state.credit.addAmount(charge.counterId(), charge.epochDay(), charge.amount()));
+      }
+    }
+
+    @Override
+    public boolean appliesWhileStopped() {
+      return true;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.writeInt(CODE).writeLong(expectedOutcomeCount).writeList(charges);
     }
   }
 

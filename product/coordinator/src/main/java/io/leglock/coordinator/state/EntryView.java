@@ -7,13 +7,14 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A reusable parser of one {@link CommandBatch}. The four commands of a committed group become
- * elements of its arrays, and only the others become objects.
+ * A reusable parser of one {@link CommandBatch}. The commands of a committed group become elements
+ * of its arrays, and only the others become objects.
  */
 final class EntryView {
   /** What a command is. Only {@code CHANGE} has an object. */
   enum Kind {
     BEGIN,
+    CHARGE_CREDIT,
     DECIDE_COMMIT,
     RECORD_OUTCOME,
     SETTLE,
@@ -77,8 +78,8 @@ final class EntryView {
           readSlice(start + SUBMITTER_OFFSET);
         }
       }
-      case Command.DecideCommit.CODE -> {
-        kind = Kind.DECIDE_COMMIT;
+      case Command.DecideCommit.CODE, Command.ChargeCredit.CODE -> {
+        kind = code == Command.DecideCommit.CODE ? Kind.DECIDE_COMMIT : Kind.CHARGE_CREDIT;
         sequences[index] = in.readLong();
         readSlice(start + OFFSET);
       }
@@ -138,7 +139,7 @@ final class EntryView {
     return in.getBuffer();
   }
 
-  /** Returns the offset of the group of BEGIN, or of the outcome of DECIDE_COMMIT. */
+  /** Returns the offset of the group of BEGIN, of the charges or of the outcome. */
   int getOffset(int index) {
     return fields[index * FIELD_COUNT + OFFSET];
   }

@@ -124,6 +124,14 @@ public final class GroupTable {
     nextSequence += count;
   }
 
+  void chargeCredit(EntryView entry, int index) {
+    OpenGroup open = findInPhase(entry.getSequence(index), Phase.BEGUN);
+    if (open != null) {
+      state.credit.chargeGroup(
+          open, entry.getBuffer(), entry.getOffset(index), entry.getLength(index));
+    }
+  }
+
   void decideCommit(EntryView entry, int index) {
     OpenGroup open = findInPhase(entry.getSequence(index), Phase.BEGUN);
     if (open == null) {
@@ -184,6 +192,7 @@ public final class GroupTable {
   }
 
   private void abortGroup(OpenGroup open, AbortReason reason) {
+    state.credit.refundGroup(open);
     if (state.verifications.precedesColdStart(open.getSequence())) {
       state.verifications.addAbortedGroup(open.getSequence(), open.getGroup().listVenues());
     }
@@ -254,6 +263,7 @@ public final class GroupTable {
     OpenGroup open = findOpenGroup(sequence);
     if (open != null && open.getId().equals(group.id())) {
       group = open.getGroup().legs().equals(group.legs()) ? open.getGroup() : group;
+      state.credit.refundGroup(open);
       removeGroup(open);
     }
     if (sequence >= nextSequence) {

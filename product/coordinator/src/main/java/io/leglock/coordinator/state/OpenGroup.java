@@ -17,6 +17,7 @@ import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.paxos.Acceptor;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public final class OpenGroup implements Encodable {
   static final Encoded<Submitter> UNKNOWN_SUBMITTER = Encoded.of(Submitter.UNKNOWN);
 
   private static final Phase[] PHASES = Phase.values();
+  private static final long[] NO_CHARGES = new long[0];
 
   private long sequence;
   private long decidedAtMs;
@@ -60,6 +62,11 @@ public final class OpenGroup implements Encodable {
   /** Null until a ballot changes it. */
   private @Nullable Acceptor acceptor;
 
+  /** The counter ID and the amount of each {@link CreditCharge}, which an abort refunds. */
+  private long[] charges = NO_CHARGES;
+
+  private int chargeCount;
+
   OpenGroup() {}
 
   /** Reuses this row. {@link #setGroup} and {@link #setSubmitter} must follow, in that order. */
@@ -68,6 +75,7 @@ public final class OpenGroup implements Encodable {
     beginTerm = newBeginTerm;
     decidedAtMs = CommandBatch.NO_TIME;
     acceptor = null;
+    clearCharges();
     setPhase(Phase.BEGUN);
     return this;
   }
@@ -143,6 +151,30 @@ public final class OpenGroup implements Encodable {
 
   int getOutcomeBytes() {
     return outcomeEnd - submitterEnd;
+  }
+
+  void addCharge(long counterId, long amount) {
+    if (2 * chargeCount == charges.length) {
+      charges = Arrays.copyOf(charges, charges.length + 2);
+    }
+    charges[2 * chargeCount] = counterId;
+    charges[2 * chargeCount++ + 1] = amount;
+  }
+
+  void clearCharges() {
+    chargeCount = 0;
+  }
+
+  int getChargeCount() {
+    return chargeCount;
+  }
+
+  long getChargedCounterId(int index) {
+    return charges[2 * index];
+  }
+
+  long getChargedAmount(int index) {
+    return charges[2 * index + 1];
   }
 
   int getBeginTerm() {

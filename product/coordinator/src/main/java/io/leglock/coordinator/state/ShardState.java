@@ -28,6 +28,7 @@ public final class ShardState {
   VenueVerifications verifications = new VenueVerifications();
   VenueMembership venueMembership = new VenueMembership();
   ShardHistory history = new ShardHistory();
+  CreditTable credit = new CreditTable();
   long feedOffset;
   boolean hasAddedWitness;
   LoggedConfig loggedConfig = LoggedConfig.NONE;
@@ -55,6 +56,7 @@ public final class ShardState {
       }
       switch (kind) {
         case BEGIN -> groups.beginGroup(entry, index);
+        case CHARGE_CREDIT -> groups.chargeCredit(entry, index);
         case DECIDE_COMMIT -> groups.decideCommit(entry, index);
         case RECORD_OUTCOME ->
             groups.recordOutcome(entry.getSequence(index), entry.getAbortReason(index));
@@ -74,6 +76,10 @@ public final class ShardState {
     return controls;
   }
 
+  public CreditTable getCredit() {
+    return credit;
+  }
+
   public void setRecoveryListener(Consumer<Command> recoveryListener) {
     this.recoveryListener = recoveryListener;
   }
@@ -81,6 +87,7 @@ public final class ShardState {
   void beginRecovery(long newFeedOffset) {
     stop = Objects.requireNonNullElse(stop, ShardStop.RECOVERY);
     feedOffset = newFeedOffset;
+    credit.beginRecovery(clock.entryTimeMs);
   }
 
   /** Returns what the feed adds to each position: 0, or a random number since a recovery. */

@@ -8,6 +8,7 @@ import io.leglock.protocol.message.client.Halt;
 import io.leglock.storage.archive.ArchivePrefix;
 import io.leglock.storage.archive.ShardArchive;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,7 +31,8 @@ public final class SnapshotCodec {
             out.writeInt(epochDay).writeLong(end.groupCount()).writeLong(end.endOffset()));
     out.writeLong(state.clock.maxDecidedAtMs);
     out.writeLong(groups.nextSequence).writeLong(groups.maxPendingCount);
-    out.writeList(groups.listOpenGroups());
+    List<OpenGroup> openGroups = groups.listOpenGroups();
+    state.credit.encodeTable(out.writeList(openGroups), openGroups);
     out.writeList(controls.listHalts()).writeLong(controls.lastHaltId);
     out.writeInt(groups.replayEndByVenue.length);
     Arrays.stream(groups.replayEndByVenue).forEach(out::writeLong);
@@ -96,6 +98,7 @@ public final class SnapshotCodec {
     groups.maxPendingCount = in.readLong();
     groups.listOpenGroups().forEach(groups::removeGroup);
     in.readList(group -> OpenGroup.restoreGroup(groups, group, version));
+    state.credit = version >= 7 ? CreditTable.decode(in, groups) : new CreditTable();
     controls.haltByAccount.clear();
     controls.lastHaltNs = null;
     in.readList(halt -> version >= 3 ? Halt.decode(halt) : new Halt(halt.readOptionalIndex(), 0))

@@ -1,0 +1,118 @@
+package io.leglock.coordinator.leader;
+
+import io.leglock.coordinator.state.CreditCounter;
+import io.leglock.coordinator.state.CreditTable;
+import io.leglock.coordinator.state.CreditTransfers;
+import io.leglock.protocol.credit.CreditEpoch;
+import io.leglock.protocol.credit.CreditLimit;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's view of one {@link CreditCounter}, which includes the commands that it has proposed.
+ * They apply in order or not at all, so a COMMIT may depend on an earlier one that is not applied.
+ */
+final class CreditPosition {
+  final long counterId;
+  final int account;
+  final int epochDay;
+  final CreditTransfers transfers;
+  private final CreditTable table;
+  private final int shard;
+  private final int shardCount;
+
+  /** The peers that have reported a balance of at least 0 in this epoch. None can go below it. */
+  private final BitSet solventPeers = new BitSet();
+
+  private @Nullable CreditCounter counter;
+  private CreditLimit limit;
+  private long share;
+  private long allowance;
+  private boolean isLimitOutdated;
+  private boolean isUsable;
+
+  /** The sum of the {@link CreditHold}s. */
+  long heldAmount;
+
+  /** Until {@link #exhaustedUntilNs}, a group above this amount is refused without a request. */
+  long unusedAmount;
+
+  long exhaustedUntilNs = Long.MIN_VALUE;
+
+  CreditPosition(
+      CreditTable table, CreditLimit limit, int account, int epochDay, int shard, int shardCount) {
+    this.counterId = limit.computeCounterId(account, epochDay);
+    this.account = account;
+    this.epochDay = epochDay;
+    this.table = table;
+    this.shard = shard;
+    this.shardCount = shardCount;
+    this.counter = table.findCounter(counterId);
+    this.transfers = counter == null ? new CreditTransfers() : counter.copyTransfers();
+    this.limit = limit;
+    setLimit(limit);
+  }
+
+  CreditLimit getLimit() {
+    return limit;
+  }
+
+  void setLimit(CreditLimit newLimit) {
+    if (newLimit.maxAmount() != limit.maxAmount()) {
+      exhaustedUntilNs = Long.MIN_VALUE;
+    }
+    limit = newLimit;
+    share = limit.computeShare(shard, shardCount);
+    CreditEpoch minEpoch =
+        CreditEpoch.ofDate(epochDay, limit.loweredAtMs(), table.getRecoveredAtMs());
+    isLimitOutdated = transfers.getEpoch().loweredAtMs() > minEpoch.loweredAtMs();
+    advanceEpoch(minEpoch);
+  }
+
+  /** Returns whether an earlier leader of this shard knew of a lower limit than this node does. */
+  boolean isLimitOutdated() {
+    return isLimitOutdated;
+  }
+
+  void advanceEpoch(CreditEpoch minEpoch) {
+    if (transfers.tryAdvanceEpoch(minEpoch)) {
+      solventPeers.clear();
+    }
+    updateAllowance();
+  }
+
+  void markSolvent(int peer) {
+    solventPeers.set(peer);
+    updateAllowance();
+  }
+
+  void raiseTotals(int peer, long given, long received) {
+    transfers.raiseTotals(peer, given, received);
+    updateAllowance();
+  }
+
+  /** In a later epoch, a peer can have committed more than its share. */
+  private void updateAllowance() {
+    allowance = share + transfers.getNetReceived();
+    isUsable =
+        !isLimitOutdated
+            && (transfers.getEpoch().equals(CreditEpoch.FIRST)
+                || solventPeers.cardinality() == shardCount - 1);
+  }
+
+  /** Returns the committed and the held amount. */
+  long getUsedAmount() {
+    if (counter == null) {
+      counter = table.findCounter(counterId);
+    }
+    return heldAmount + (counter == null ? 0 : counter.getUsedAmount());
+  }
+
+  long getBalance() {
+    return allowance - getUsedAmount();
+  }
+
+  boolean canCover(long amount) {
+    return isUsable && amount <= getBalance();
+  }
+}
