@@ -89,6 +89,11 @@ Of 7.5 million lost groups, 3.4 million were `OVERLOADED`, 2.2 million `VENUE_CL
 Without steal, two nodes nearly carry the peak. The losses follow the starts of JVMs, which here share the cores with the running processes. The slow return after the power loss remains:
 9% of the load committed in the first 5 s after every shard had resumed, and 68% in the next 5 s.
 
+**The 623 groups without an outcome never began.** A run ends only once every UNKNOWN group has been read until it has an outcome or is NOT_FOUND, and the report counts that outcome.
+So `unknown` counts the groups that a later read did not find: their client sent them, lost the connection, and got no answer within its 11 s. They trade once if they are sent again.
+The history of that run was not kept, and `unattended-small.yaml` at 2,000 groups/s has no such group. With a power loss of 12 s it had 319 UNKNOWN submissions, all sent within 0.2 s.
+The later reads found 60 committed, 98 aborted and 161 not begun. The report had `unknown` 161 and `unreportedCommits` 0, and the audit passed.
+
 ## As a new operator
 
 | Case | Result |

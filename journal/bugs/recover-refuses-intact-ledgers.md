@@ -19,4 +19,6 @@
   A proof needs evidence from the lost history itself: each watermark would have to say since which sequence number each venue has been outside the
   [quorum](../venue-quorum.md). The closed ledger would then only have to reach that number. That changes the logon, the snapshot, the ledger and
   `rollback.pml`, and is not built. A backup after the last such number avoids the refusal, and a link now takes seconds.
+- **The refusal** no longer says that the ledger is incomplete, which nothing shows. It says that it may be an old copy, and when it lacks no trade.
+  The exact evidence for both cases is each venue's last committed sequence number. Every logon would carry one for each venue, which grows with the square of their count.
 - **Test.** `ClusterRecoveryTest.acceptsIntactLedgersThatEndBeforeTheWatermarkOfAnIdleVenue`, which is expected to fail.

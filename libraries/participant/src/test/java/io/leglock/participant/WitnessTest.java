@@ -7,6 +7,7 @@ import static io.leglock.participant.ledger.LockEvent.IN_DOUBT;
 import static io.leglock.participant.ledger.LockEvent.RESERVED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.participant.ledger.LedgerEvent;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.Catalog;
@@ -80,6 +81,10 @@ class WitnessTest extends GroupScript {
     assertThat(selectMessages(messages, substitute))
         .containsOnly(new IntentRequest(0, sequence, true));
     assertThat(selectMessages(messages, PEER)).doesNotContain(new IntentRequest(0, sequence, true));
+    assertThat(venue.readLedger())
+        .filteredOn(event -> event.sequence() == sequence)
+        .extracting(LedgerEvent::witness)
+        .containsOnly(2);
 
     venue.restart(new MemoryLog());
     venue.completeReplay(sequence + 1);

@@ -16,9 +16,12 @@ public final class ClusterOption {
       description = "The directory that holds cluster.yaml (default: $LEGLOCK_DIR).")
   private @Nullable Path root;
 
-  /** Requests through the result carry the token in {@code LEGLOCK_TOKEN}, if that is set. */
   public ClusterDirectory getDirectory() {
-    return new ClusterDirectory(Objects.requireNonNull(root))
-        .withCallerToken(System.getenv("LEGLOCK_TOKEN"));
+    return openDirectory(Objects.requireNonNull(root));
+  }
+
+  /** Requests through the result carry the token in {@code LEGLOCK_TOKEN}, if that is set. */
+  static ClusterDirectory openDirectory(Path root) {
+    return new ClusterDirectory(root).withCallerToken(System.getenv("LEGLOCK_TOKEN"));
   }
 }

@@ -54,14 +54,14 @@ abstract class RecoveryCommand implements Callable<Integer> {
 
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
-  @Mixin ClusterOption cluster = new ClusterOption();
+  abstract ClusterDirectory getDirectory();
 
   abstract int runOnShards(ClusterConfig config, Markets markets, List<ShardClient> shards)
       throws IOException, InterruptedException;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterDirectory directory = cluster.getDirectory();
+    ClusterDirectory directory = getDirectory();
     ClusterConfig config = new ConfigClient(directory, TIMEOUT, System.err::println).fetchConfig();
     try (LeglockClient client = directory.connectToShards(config, directory.readCallerToken())) {
       return runOnShards(
@@ -76,11 +76,11 @@ abstract class RecoveryCommand implements Callable<Integer> {
   }
 
   ConfigRecovery createConfigRecovery() {
-    return new ConfigRecovery(cluster.getDirectory(), TIMEOUT, System.err::println);
+    return new ConfigRecovery(getDirectory(), TIMEOUT, System.err::println);
   }
 
   Backup openBackup(Path backupDirectory) {
-    ClusterConfig config = cluster.getDirectory().readConfig();
+    ClusterConfig config = getDirectory().readConfig();
     return Backup.openVerified(backupDirectory, config.clusterId(), config.shards().size());
   }
 
@@ -128,6 +128,17 @@ abstract class RecoveryCommand implements Callable<Integer> {
     }
   }
 
+  /** A command that reads the venues' data directories too. */
+  abstract static class LedgerReadingCommand extends RecoveryCommand {
+    @Mixin private ClusterOption cluster = new ClusterOption();
+    @Mixin LedgerOption ledgers = new LedgerOption();
+
+    @Override
+    ClusterDirectory getDirectory() {
+      return cluster.getDirectory();
+    }
+  }
+
   /** The option that locates every venue's data directory. */
   static final class LedgerOption {
     @Option(
@@ -165,6 +176,23 @@ abstract class RecoveryCommand implements Callable<Integer> {
     @Option(names = "--verify", description = "Only checks every file that a recovery needs.")
     private boolean verifiesOnly;
 
+    @Option(
+        names = "--dir",
+        paramLabel = "DIRECTORY",
+        defaultValue = "${env:LEGLOCK_DIR}",
+        description =
+            "The directory that holds cluster.yaml (default: $LEGLOCK_DIR). --verify of a chain needs none.")
+    private @Nullable Path root;
+
+    @Override
+    ClusterDirectory getDirectory() {
+      if (root == null) {
+        throw new IllegalArgumentException(
+            "no cluster directory is set: expected --dir or LEGLOCK_DIR");
+      }
+      return ClusterOption.openDirectory(root);
+    }
+
     @Override
     public Integer call() throws IOException, InterruptedException {
       if (!verifiesOnly) {
@@ -199,10 +227,8 @@ abstract class RecoveryCommand implements Callable<Integer> {
   @Command(
       name = "recover",
       description = "Stops every shard, and gives it what only a backup or the ledgers have.")
-  static final class RecoverCommand extends RecoveryCommand {
+  static final class RecoverCommand extends LedgerReadingCommand {
     private static final String CONFIG_INPUT = "config";
-
-    @Mixin private LedgerOption ledgers = new LedgerOption();
 
     @Option(
         names = "--backup",
@@ -222,7 +248,7 @@ abstract class RecoveryCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      try (StoppedVenues venues = new StoppedVenues(cluster.getDirectory())) {
+      try (StoppedVenues venues = new StoppedVenues(getDirectory())) {
         stoppedVenues = venues;
         recoverConfig();
         return super.call();
@@ -230,16 +256,16 @@ abstract class RecoveryCommand implements Callable<Integer> {
     }
 
     private void recoverConfig() throws IOException, InterruptedException {
-      ClusterConfig config = cluster.getDirectory().readConfig();
+      ClusterConfig config = getDirectory().readConfig();
       requireProcessStates(config);
       backup = backupDirectory == null ? null : openBackup(backupDirectory);
-      ledgers.createLedgerSet(cluster.getDirectory(), config, Set.of()).requireOwnLedgers();
+      ledgers.createLedgerSet(getDirectory(), config, Set.of()).requireOwnLedgers();
       // Nodes with a rolled-back config pass no request to a shard, so the config comes first.
       ConfigRecovery recovery = createConfigRecovery();
       ConfigRecovery.Plan plan =
           recovery.checkInputs(
               backup == null ? null : backup.getConfigDirectory(),
-              ledgers.listDirectories(cluster.getDirectory(), config),
+              ledgers.listDirectories(getDirectory(), config),
               incompleteInputs.contains(CONFIG_INPUT));
       plan.unknowns().forEach(unknown -> System.err.println("Warning: " + unknown + "."));
       recovery.reinstateConfig(plan);
@@ -249,10 +275,9 @@ abstract class RecoveryCommand implements Callable<Integer> {
     int runOnShards(ClusterConfig config, Markets markets, List<ShardClient> shards)
         throws IOException {
       requireProcessStates(config);
-      ClusterDirectory directory = cluster.getDirectory();
+      ClusterDirectory directory = getDirectory();
       LedgerSet ledgerSet =
           ledgers.createLedgerSet(directory, config, parseIncompleteVenues(config));
-      ledgerSet.setSchedules(config.toAccessPolicy(markets)::getSchedule);
       AdminClient admin = new AdminClient(directory);
       requireFinishedDrains(config, admin);
       ClusterRecovery recovery =
@@ -304,7 +329,7 @@ abstract class RecoveryCommand implements Callable<Integer> {
     /** A running venue still writes its ledger, and would not ask for the restored trades. */
     private void requireProcessStates(ClusterConfig config) throws IOException {
       Objects.requireNonNull(stoppedVenues).requireStopped(config);
-      AdminClient admin = new AdminClient(cluster.getDirectory());
+      AdminClient admin = new AdminClient(getDirectory());
       for (ProcessConfig node : config.coordinators()) {
         if (!node.drained() && !admin.isListening(node.name())) {
           throw new ClusterException(
@@ -318,18 +343,15 @@ abstract class RecoveryCommand implements Callable<Integer> {
   @Command(
       name = "reconcile",
       description = "Compares every outcome with the ledgers. Exits with 1 on a difference.")
-  static final class ReconcileCommand extends RecoveryCommand {
+  static final class ReconcileCommand extends LedgerReadingCommand {
     /** With the TTL, the time in which an open group must end. */
     private static final long TERMINATION_MS = 2_000;
-
-    @Mixin private LedgerOption ledgers = new LedgerOption();
 
     @Override
     int runOnShards(ClusterConfig config, Markets markets, List<ShardClient> shards)
         throws InterruptedException {
-      createConfigRecovery()
-          .verifyVenueConfigs(ledgers.listDirectories(cluster.getDirectory(), config));
-      LedgerSet ledgerSet = ledgers.createLedgerSet(cluster.getDirectory(), config, Set.of());
+      createConfigRecovery().verifyVenueConfigs(ledgers.listDirectories(getDirectory(), config));
+      LedgerSet ledgerSet = ledgers.createLedgerSet(getDirectory(), config, Set.of());
       ledgerSet.acceptEmptiedLedgers();
       try (Reconciler reconciler = new Reconciler(shards, ledgerSet)) {
         long outcomeCount = reconciler.scanRanges();

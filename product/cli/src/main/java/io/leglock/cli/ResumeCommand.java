@@ -38,7 +38,8 @@ final class ResumeCommand implements Runnable {
 
   @Option(
       names = "--confirm-exit",
-      description = "Confirms that the named nodes are not merely partitioned, where that matters.")
+      description =
+          "Confirms that the named nodes are powered off. If one is only partitioned, a later start on an old disk can lose outcomes.")
   private boolean confirmsExit;
 
   @Override

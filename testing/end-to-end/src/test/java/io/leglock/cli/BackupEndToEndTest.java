@@ -7,6 +7,7 @@ import io.leglock.operations.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,7 +31,7 @@ class BackupEndToEndTest {
         JsonNode saved = submitGroup(cluster, "saved", "100.25");
         assertThat(cluster.tryCommand("backup " + backup).stderr())
             .contains("000002, an incremental backup");
-        assertThat(cluster.tryCommand("backup --verify " + backup).stderr())
+        assertThat(CliProcess.runCommand(List.of("backup", "--verify", backup.toString())).stderr())
             .contains("The backup is whole: links 1 to 2");
         cluster.assertCommandError("recover", "stop the venues first");
         JsonNode lost = submitGroup(cluster, "lost", "100.25");

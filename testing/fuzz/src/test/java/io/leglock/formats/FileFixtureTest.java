@@ -176,6 +176,18 @@ class FileFixtureTest {
   }
 
   @Test
+  void writesTheSubstituteWitnessOfALock() {
+    VenueOrder order = new VenueOrder(new GroupId(7, "a"), List.of(new IndexedLeg(0, LEGS.get(0))));
+    LockTerms terms = new LockTerms(order, List.of(), List.of(3), /* witness= */ 1);
+    LedgerWriter writer = new LedgerWriter(3, log, () -> 0, () -> 0);
+
+    byte[] bytes = writer.encodeTerms(terms);
+
+    assertThat(HexFormat.of().formatHex(bytes)).isEqualTo("0700016181060301000b0aa94e");
+    assertThat(writer.decodeTerms(bytes)).isEqualTo(terms);
+  }
+
+  @Test
   void readsACheckpointOfLedgerVersionThree() {
     LedgerReader reader = new LedgerReader(event -> {});
     reader.readRecord(new Decoder(HexFormat.of().parseHex("00030301079b01820401fa0102f001034d")));

@@ -94,7 +94,8 @@ public final class LedgerDecoder {
         terms.venues(),
         deltas.getVenueMicros(),
         deltas.getHostMicros(),
-        event == LockEvent.RESERVED ? getGrantedTtlMs() : LeaseTerms.CLUSTER_TTL);
+        event == LockEvent.RESERVED ? getGrantedTtlMs() : LeaseTerms.CLUSTER_TTL,
+        terms.witness());
   }
 
   long getHostMicros() {

@@ -3,6 +3,7 @@ package io.leglock.participant.ledger;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.VenueOrder;
 import io.leglock.protocol.message.commit.LeaseTerms;
+import io.leglock.protocol.paxos.Witnesses;
 import java.util.List;
 
 /**
@@ -14,6 +15,7 @@ import java.util.List;
  * @param hostMicros unskewed Unix time
  * @param grantedTtlMs the TTL of a RESERVED lock if the venue grants its own, or else {@link
  *     LeaseTerms#CLUSTER_TTL}
+ * @param witness see {@link LockTerms#witness}
  */
 public record LedgerEvent(
     LockEvent event,
@@ -25,9 +27,10 @@ public record LedgerEvent(
     List<Integer> venues,
     long venueMicros,
     long hostMicros,
-    int grantedTtlMs) {
+    int grantedTtlMs,
+    int witness) {
 
-  /** Creates an event with no TTL of its own. */
+  /** Creates an event with no TTL or witness of its own. */
   public LedgerEvent(
       LockEvent event,
       int venue,
@@ -48,6 +51,7 @@ public record LedgerEvent(
         venues,
         venueMicros,
         hostMicros,
-        LeaseTerms.CLUSTER_TTL);
+        LeaseTerms.CLUSTER_TTL,
+        Witnesses.DEFAULT);
   }
 }

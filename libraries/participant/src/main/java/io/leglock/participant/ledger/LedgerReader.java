@@ -34,7 +34,7 @@ public final class LedgerReader {
   private final Int2ObjectHashMap<Set<Long>> tombstonesByShard = new Int2ObjectHashMap<>();
   private final Set<Integer> droppedEpochDays = new TreeSet<>();
   private final Map<Integer, List<LedgerGap>> gapsByShard = new HashMap<>();
-  private final Set<Integer> lostEpochDays = new TreeSet<>();
+  private final Map<Integer, Set<Integer>> lostEpochDaysByShard = new HashMap<>();
   private final LedgerDecoder decoder = new LedgerDecoder(new EventVisitor());
 
   public LedgerReader(Consumer<LedgerEvent> eventConsumer) {
@@ -74,8 +74,13 @@ public final class LedgerReader {
   }
 
   /** Returns the dates that a shard dropped before a backfill had all their executions. */
-  Set<Integer> getLostEpochDays() {
-    return lostEpochDays;
+  List<Integer> listLostEpochDays() {
+    return lostEpochDaysByShard.values().stream().flatMap(Set::stream).sorted().toList();
+  }
+
+  /** Returns those of {@link #listLostEpochDays} that {@code shard} dropped. */
+  public Set<Integer> getLostEpochDays(int shard) {
+    return lostEpochDaysByShard.getOrDefault(shard, Set.of());
   }
 
   /** Returns the highest watermark of each history of {@code shard} read so far. */
@@ -125,7 +130,11 @@ public final class LedgerReader {
     @Override
     public void onWatermark(
         int shard, HistoryMark mark, WatermarkExceptions exceptions, List<LedgerGap> gaps) {
-      gaps.forEach(gap -> lostEpochDays.addAll(gap.lostEpochDays()));
+      for (LedgerGap gap : gaps) {
+        lostEpochDaysByShard
+            .computeIfAbsent(shard, unused -> new TreeSet<>())
+            .addAll(gap.lostEpochDays());
+      }
       long watermark = mark.watermark();
       watermarksByShard
           .computeIfAbsent(shard, unused -> new TreeMap<>())

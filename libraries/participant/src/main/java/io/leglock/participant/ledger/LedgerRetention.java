@@ -35,7 +35,8 @@ public final class LedgerRetention {
     try (LockedDirectory lock = LockedDirectory.open(log.getDropDirectory(), new DiskFaults())) {
       // A drop must not make a missing segment look deleted.
       LedgerReader reader = ledger.readEvents(event -> {});
-      requireNoLostDate(ledger, reader);
+      // The drop of any date needs this, because a rewrite keeps only the last watermarks.
+      ledger.requireNoLostDate(reader, null);
       if (!log.listDroppedDates().contains(tradeDate)) {
         exporter.exportEvents();
       }
@@ -45,19 +46,6 @@ public final class LedgerRetention {
       }
       log.markDropped(tradeDate);
       rewriteSegments(log, ledger.readDroppedEpochDays());
-    }
-  }
-
-  /** It applies to the drop of any date, because a rewrite keeps only the last watermarks. */
-  private static void requireNoLostDate(StoredLedger ledger, LedgerReader reader)
-      throws IOException {
-    Set<Integer> droppedEpochDays = ledger.readDroppedEpochDays();
-    for (int epochDay : reader.getLostEpochDays()) {
-      if (!droppedEpochDays.contains(epochDay)) {
-        throw new IOException(
-            "the shards dropped tradeDate %1$s during a backfill of %2$s, which can lack its executions: run `leglock ledger drop %1$s --accept-incomplete %2$s` first"
-                .formatted(TradeDates.formatEpochDay(epochDay), ledger.getVenueName()));
-      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.leglock.participant.ledger;
 
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.VenueOrder;
+import io.leglock.protocol.paxos.Witnesses;
 import java.util.List;
 
 /**
@@ -9,5 +10,10 @@ import java.util.List;
  *
  * @param fills empty for a rejected order
  * @param venues the participants
+ * @param witness that of a one-venue group, as its RESERVE named it
  */
-public record LockTerms(VenueOrder order, List<Fill> fills, List<Integer> venues) {}
+public record LockTerms(VenueOrder order, List<Fill> fills, List<Integer> venues, int witness) {
+  public LockTerms(VenueOrder order, List<Fill> fills, List<Integer> venues) {
+    this(order, fills, venues, Witnesses.DEFAULT);
+  }
+}

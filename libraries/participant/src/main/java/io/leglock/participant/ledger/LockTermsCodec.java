@@ -13,6 +13,7 @@ import io.leglock.protocol.group.LegLayout;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.VenueOrder;
 import io.leglock.protocol.message.commit.ReserveView;
+import io.leglock.protocol.paxos.Witnesses;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,6 +27,10 @@ final class LockTermsCodec {
   private static final int FILL_COUNT_SHIFT = 4;
   private static final int LEG_INDEX_MASK = 7;
 
+  // The venues' header is: the witness less Witnesses.DEFAULT, 8 bits of venue count.
+  private static final int WITNESS_SHIFT = 8;
+  private static final int VENUE_COUNT_MASK = 0xff;
+
   private LockTermsCodec() {}
 
   /** Throws if a leg's fills exceed its limit price or do not add up to its quantity. */
@@ -34,7 +39,10 @@ final class LockTermsCodec {
     Encoder fills = new Encoder();
     Encoder leg = new Encoder();
     FillLayout.writeFills(fills, terms.fills());
-    out.write(terms.order().id()).writeIntList(terms.venues()).writeInt(legs.size());
+    out.write(terms.order().id());
+    out.writeInt(computeVenueHeader(terms.venues().size(), terms.witness()));
+    terms.venues().forEach(out::writeInt);
+    out.writeInt(legs.size());
     for (IndexedLeg indexedLeg : legs) {
       LegLayout.writeLeg(leg.clear(), indexedLeg.leg());
       encodeLeg(indexedLeg.index(), leg.getBuffer(), 0, fills, out);
@@ -46,7 +54,7 @@ final class LockTermsCodec {
     byte[] buffer = reserve.getBuffer();
     id.wrapLayout(buffer, reserve.getIdOffset()).encode(out);
     int venueCount = reserve.getVenueCount();
-    out.writeInt(venueCount);
+    out.writeInt(computeVenueHeader(venueCount, reserve.getWitness()));
     for (int index = 0; index < venueCount; index++) {
       out.writeInt(reserve.getVenue(index));
     }
@@ -60,10 +68,22 @@ final class LockTermsCodec {
 
   static LockTerms decode(Decoder in, int venue) {
     GroupId id = GroupId.decode(in);
-    List<Integer> venues = in.readIntList();
+    int venueHeader = in.readInt();
+    List<Integer> venues = new ArrayList<>(venueHeader & VENUE_COUNT_MASK);
+    while (venues.size() < (venueHeader & VENUE_COUNT_MASK)) {
+      venues.add(in.readInt());
+    }
     List<Fill> fills = new ArrayList<>(Group.MAX_LEG_COUNT);
     List<IndexedLeg> legs = in.readList(legInput -> decodeLeg(legInput, venue, fills));
-    return new LockTerms(new VenueOrder(id, legs), fills, venues);
+    return new LockTerms(
+        new VenueOrder(id, legs),
+        fills,
+        venues,
+        (venueHeader >> WITNESS_SHIFT) + Witnesses.DEFAULT);
+  }
+
+  private static int computeVenueHeader(int venueCount, int witness) {
+    return ((witness - Witnesses.DEFAULT) << WITNESS_SHIFT) | venueCount;
   }
 
   private static void encodeLeg(

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -69,6 +70,22 @@ public record StoredLedger(Path directory, String clusterId, int venue) {
   private void requireNoGap(LedgerReader reader) throws IOException {
     if (reader.countBackfillGroups() > 0) {
       throw new IOException(describeGap(reader));
+    }
+  }
+
+  /**
+   * Throws if the segments that {@code reader} has read show that the ledger can lack executions of
+   * {@code tradeDate} for good, or of any date that it retains if that is null.
+   */
+  public void requireNoLostDate(LedgerReader reader, @Nullable LocalDate tradeDate)
+      throws IOException {
+    for (int epochDay : reader.listLostEpochDays()) {
+      if ((tradeDate == null || tradeDate.toEpochDay() == epochDay)
+          && !readDroppedEpochDays().contains(epochDay)) {
+        throw new IOException(
+            "the shards dropped tradeDate %1$s during a backfill of %2$s, which can lack its executions: run `leglock ledger drop %1$s --accept-incomplete %2$s` first"
+                .formatted(TradeDates.formatEpochDay(epochDay), getVenueName()));
+      }
     }
   }
 

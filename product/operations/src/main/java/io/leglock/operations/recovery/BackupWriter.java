@@ -52,16 +52,16 @@ public record BackupWriter(
     }
     try (LockedDirectory unused = LockedDirectory.open(directory, new DiskFaults())) {
       ChainHead head = ChainHead.readHead(directory);
-      BackupManifest previous =
-          head == null || head.lastLinkNumber() == 0 ? null : readLastManifest();
-      String chainId = previous == null ? UUID.randomUUID().toString() : previous.chainId();
-      if (previous == null) {
+      BackupChain chain = head == null || head.lastLinkNumber() == 0 ? null : openChain();
+      String chainId =
+          chain == null ? UUID.randomUUID().toString() : chain.getLastManifest().chainId();
+      if (chain == null) {
         new ChainHead(clusterId, chainId, 0).writeHead(directory);
       }
       Path partialLink = directory.resolve(PARTIAL_LINK_NAME);
       IoUtil.delete(partialLink.toFile(), /* ignoreFailures= */ false);
       try {
-        BackupManifest manifest = writeFiles(partialLink, chainId, previous);
+        BackupManifest manifest = writeFiles(partialLink, chainId, chain);
         Path link = ChainHead.resolveLink(directory, manifest.linkNumber());
         DurableFiles.replaceFile(partialLink, link);
         new ChainHead(clusterId, chainId, manifest.linkNumber()).writeHead(directory);
@@ -77,19 +77,20 @@ public record BackupWriter(
     }
   }
 
-  private BackupManifest readLastManifest() {
+  private BackupChain openChain() {
     try {
       BackupChain chain = BackupChain.open(directory);
       chain.requireCluster(clusterId);
       chain.verifySizes();
-      return chain.getLastManifest();
+      return chain;
     } catch (ClusterException e) {
       throw new ClusterException(e.getMessage() + ". A new directory gets a full backup", e);
     }
   }
 
-  private BackupManifest writeFiles(Path link, String chainId, @Nullable BackupManifest previous)
+  private BackupManifest writeFiles(Path link, String chainId, @Nullable BackupChain chain)
       throws IOException {
+    BackupManifest previous = chain == null ? null : chain.getLastManifest();
     long startedAtMs = System.currentTimeMillis();
     List<RecoveryReply> states =
         ParallelTasks.mapInputs(
@@ -103,6 +104,12 @@ public record BackupWriter(
             shard ->
                 saveShard(
                     link, shard, states.get(shard.index()), startPositions.get(shard.index())));
+    if (chain != null) {
+      ParallelTasks.forEachInput(
+          shards,
+          ParallelTasks.MAX_THREAD_COUNT,
+          shard -> requireChainContent(chain, link, shard, savedShards.get(shard.index())));
+    }
 
     configExporter.accept(link);
     List<StoredFile> files = new ArrayList<>(savedShards.stream().map(SavedShard::file).toList());
@@ -144,16 +151,35 @@ public record BackupWriter(
               : includesHistory(state, part.history())
                   && state.nextPosition() >= part.endPosition();
       if (!continuesLink) {
-        throw new ClusterException(
-            ("shard %d does not continue link %d, as after a rollback of the nodes: run"
-                    + " `leglock recover --backup %s`. If nothing is lost, give a new directory")
-                .formatted(shard, previous.linkNumber(), directory));
+        throw createDivergenceError(shard, previous, "as after a rollback of the nodes");
       }
       if (!isRecovered) {
         positions.add(part.endPosition());
       }
     }
     return positions.size() == states.size() ? positions : Collections.nCopies(states.size(), 0L);
+  }
+
+  /** A recovery reads no link before a full one, which therefore must have all that those have. */
+  private void requireChainContent(
+      BackupChain chain, Path link, ShardClient shard, SavedShard saved) {
+    BackupManifest previous = chain.getLastManifest();
+    if (saved.part.feedOffset() != previous.shards().get(shard.index()).feedOffset()) {
+      Consumer<String> refusal =
+          loss -> {
+            throw createDivergenceError(shard.index(), previous, "since it lacks " + loss);
+          };
+      new ChainComparison(chain, shard, refusal)
+          .compareLink(
+              link.resolve(saved.file.name()), saved.part.controls().listDroppedEpochDays());
+    }
+  }
+
+  private ClusterException createDivergenceError(int shard, BackupManifest previous, String cause) {
+    return new ClusterException(
+        ("shard %d does not continue link %d, %s: run `leglock recover --backup %s`."
+                + " If nothing is lost, give a new directory")
+            .formatted(shard, previous.linkNumber(), cause, directory));
   }
 
   private static boolean includesHistory(RecoveryReply state, HistoryPath history) {

@@ -81,9 +81,11 @@ public record ClusterRecovery(
           event -> owners.get(event.shard()).addOwner(event.sequence(), event.order().id()));
       List<Backup.Summary> summaries =
           ParallelTasks.mapInputs(shards, ParallelTasks.MAX_THREAD_COUNT, this::checkBackup);
+      controls = new ControlRecovery(shards, summaries, ledgers.getDroppedEpochDays());
       for (ShardClient shard : shards) {
         requireLedgerEnds(
             shard, owners.get(shard.index()), summaries.get(shard.index()).endSequence());
+        ledgers.reportLostDates(shard.index(), controls.listDroppedEpochDays(shard));
       }
       ledgers.requireWholeLedgers();
 
@@ -97,7 +99,6 @@ public record ClusterRecovery(
                 new LongHashSet(),
                 new ArrayList<>()));
       }
-      controls = new ControlRecovery(shards, summaries, ledgers.getDroppedEpochDays());
       forEachLoad(
           loads,
           load -> {
@@ -152,6 +153,11 @@ public record ClusterRecovery(
     for (int venue : ledgers.getDifferingVenues()) {
       progress.accept(
           "Warning: the own ledger of %s was not read. Repeat the command with it, or start that venue on an empty disk. Any other disk stops the shards."
+              .formatted(NameFormat.VENUE.format(venue)));
+    }
+    for (int venue : ledgers.listVenuesWithGap()) {
+      progress.accept(
+          "Warning: the backfill of %s cannot continue. Move its data directory aside, and start it on an empty disk."
               .formatted(NameFormat.VENUE.format(venue)));
     }
     progress.accept(
@@ -289,10 +295,7 @@ public record ClusterRecovery(
         sequence++;
       }
       if (sequence < watermark) {
-        ledgers.reportIncomplete(
-            venue,
-            "it ends before sequence %d of shard %d, which no input has"
-                .formatted(sequence, shard.index()));
+        ledgers.reportEarlyEnd(venue, shard.index(), sequence);
       }
     }
   }

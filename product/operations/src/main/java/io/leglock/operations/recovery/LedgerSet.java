@@ -8,7 +8,7 @@ import io.leglock.participant.ledger.LedgerReader;
 import io.leglock.participant.ledger.StoredLedger;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.NameFormat;
-import io.leglock.protocol.market.VenueSchedule;
+import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.paxos.Witnesses;
 import io.leglock.runtime.config.ProcessConfig;
@@ -22,8 +22,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -38,7 +36,6 @@ public final class LedgerSet {
   private final Map<Integer, String> problemByVenue = new ConcurrentSkipListMap<>();
   private final Set<Integer> differingVenues = new TreeSet<>();
   private final Set<Integer> damagedVenues = new TreeSet<>();
-  private IntFunction<VenueSchedule> schedules = venue -> VenueSchedule.ALWAYS_OPEN;
   private final Map<Integer, GroupId> conflictingIdByVenue = new ConcurrentSkipListMap<>();
   private boolean acceptsEmptiedLedgers;
 
@@ -146,10 +143,40 @@ public final class LedgerSet {
         listSegments(), ParallelTasks.CORE_COUNT, segment -> readSegment(segment, event -> {}));
   }
 
+  /**
+   * Reports each ledger that can lack executions of a date that {@code shard} dropped during its
+   * backfill, unless that date is among {@code restoredDrops} and so stays dropped.
+   */
+  void reportLostDates(int shard, Set<Integer> restoredDrops) {
+    for (int venue = 0; venue < readerByVenue.size(); venue++) {
+      for (int epochDay : readerByVenue.get(venue).getLostEpochDays(shard)) {
+        if (!restoredDrops.contains(epochDay)) {
+          reportIncomplete(
+              venue,
+              "shard %d dropped tradeDate %s during its backfill, and no input has that drop"
+                  .formatted(shard, TradeDates.formatEpochDay(epochDay)));
+        }
+      }
+    }
+  }
+
   void reportIncomplete(int venue, String reason) {
+    reportProblem(venue, "is incomplete: " + reason);
+  }
+
+  /** No input tells an old copy from the whole ledger of a venue that missed {@code sequence}. */
+  void reportEarlyEnd(int venue, int shard, long sequence) {
+    reportProblem(
+        venue,
+        ("may be an old copy: it ends before sequence %d of shard %d, which no input has. If its venue"
+                + " was closed, down or paused then, and its disk was never restored, it lacks no trade")
+            .formatted(sequence, shard));
+  }
+
+  private void reportProblem(int venue, String problem) {
     if (!isIncomplete(venue)) {
       problemByVenue.putIfAbsent(
-          venue, "the ledger %s is incomplete: %s".formatted(directoryByVenue.get(venue), reason));
+          venue, "the ledger %s %s".formatted(directoryByVenue.get(venue), problem));
     }
   }
 
@@ -224,6 +251,14 @@ public final class LedgerSet {
     return readerByVenue.stream().map(reader -> reader.getNextSequence(shard)).toList();
   }
 
+  /** Returns the venues whose backfill cannot continue, since a recovery reorders the archive. */
+  List<Integer> listVenuesWithGap() {
+    return IntStream.range(0, readerByVenue.size())
+        .filter(venue -> readerByVenue.get(venue).countBackfillGroups() > 0)
+        .boxed()
+        .toList();
+  }
+
   /** Returns the venues whose own ledgers may differ from the copies that were read. */
   Set<Integer> getDifferingVenues() {
     return differingVenues;
@@ -252,24 +287,14 @@ public final class LedgerSet {
     return readerByVenue.get(venue).isForgotten(shard, sequence);
   }
 
-  /** Sets the venues' hours, which show whether a one-venue group had a substitute witness. */
-  public void setSchedules(IntFunction<VenueSchedule> newSchedules) {
-    schedules = newSchedules;
-  }
-
   /**
    * A witness forgets the one-venue group of {@code lock} only once the shard has logged its
-   * outcome. The default witness does so even if it is closed, unless it is also switched off.
+   * outcome. The default witness does so even while it is closed and has a substitute.
    */
   boolean isForgottenByWitness(LedgerEvent lock) {
-    IntPredicate isOpen = venue -> schedules.apply(venue).isOpen(lock.hostMicros() / 1_000);
-    int witness = Witnesses.findWitness(lock.venue(), readerByVenue.size());
-    if (witness != Witnesses.NONE
-        && !isOpen.test(witness)
-        && readerByVenue.get(witness).getNextSequence(lock.shard()) <= lock.sequence()) {
-      witness = Witnesses.findSubstitute(lock.venue(), readerByVenue.size(), isOpen);
-    }
-    return witness != Witnesses.NONE && isForgotten(witness, lock.shard(), lock.sequence());
+    return IntStream.of(Witnesses.findWitness(lock.venue(), readerByVenue.size()), lock.witness())
+        .filter(witness -> witness >= 0 && hasLedger(witness))
+        .anyMatch(witness -> isForgotten(witness, lock.shard(), lock.sequence()));
   }
 
   /**

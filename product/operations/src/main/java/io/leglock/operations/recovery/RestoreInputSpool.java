@@ -8,6 +8,7 @@ import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.VenueOrder;
+import io.leglock.protocol.message.commit.LeaseTerms;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -55,7 +56,10 @@ final class RestoreInputSpool implements AutoCloseable {
     Encoder entry =
         new Encoder().writeEnum(Source.LEDGER).writeEnum(event.event()).writeInt(event.venue());
     entry.write(event.order()).writeList(event.fills()).writeIntList(event.venues());
-    entry.writeSignedLong(event.venueMicros()).writeSignedLong(event.hostMicros());
+    entry
+        .writeSignedLong(event.venueMicros())
+        .writeSignedLong(event.hostMicros())
+        .writeSignedLong(event.witness());
     addEntry(event.shard(), new Entry(1 + event.venue(), event.sequence(), entry.toByteArray()));
   }
 
@@ -152,7 +156,9 @@ final class RestoreInputSpool implements AutoCloseable {
               in.readList(Fill::decode),
               in.readIntList(),
               in.readSignedLong(),
-              in.readSignedLong());
+              in.readSignedLong(),
+              LeaseTerms.CLUSTER_TTL,
+              (int) in.readSignedLong());
       inputsById
           .apply(event.order().id())
           .eventsByVenue

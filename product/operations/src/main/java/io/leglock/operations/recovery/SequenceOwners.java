@@ -46,8 +46,12 @@ final class SequenceOwners {
     return getHash(sequence) != NO_OWNER;
   }
 
+  boolean isOwner(long sequence, GroupId id) {
+    return getHash(sequence) == computeHash(id);
+  }
+
   boolean hasOtherOwner(long sequence, GroupId id) {
-    return hasOwner(sequence) && getHash(sequence) != computeHash(id);
+    return hasOwner(sequence) && !isOwner(sequence, id);
   }
 
   private long getHash(long sequence) {

@@ -137,6 +137,34 @@ class BackupChainTest {
     assertThat(listIds(RecoveryFixture.saveBackup(chain, target.shards))).containsExactly("later");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"outcome", "leg", "drop"})
+  void savesNoFullLinkAfterARecoveryThatLackedTheLastLink(String loss) throws IOException {
+    source.commitGroup(0, DATED_GROUP);
+    source.acknowledgeGroup(0, DATED_GROUP);
+    source.saveBackup();
+    Group laterGroup = createGroup("later", 0, 1);
+    if (loss.equals("drop")) {
+      dropDate();
+    } else {
+      source.commitGroup(1, laterGroup);
+    }
+    Backup backup = source.saveBackup();
+    if (loss.equals("leg")) {
+      target.appendLock(0, 1, laterGroup, EntryType.EXECUTED);
+    }
+    target.recoverShards(openBackup(chain.resolve("000001")), 0, 1);
+
+    assertThatThrownBy(() -> RecoveryFixture.saveBackup(chain, target.shards))
+        .hasMessageContaining("shard 0 does not continue link 2")
+        .hasMessageContaining(loss.equals("drop") ? "tradeDate 2027-01-04" : "group \"later\"");
+    assertThat(chain.resolve("000003")).doesNotExist();
+
+    target.recoverShards(backup, 0, 1);
+    RecoveryFixture.saveBackup(chain, target.shards);
+    assertThat(target.listOutcomes()).isEqualTo(source.listOutcomes());
+  }
+
   @Test
   void savesNoLinkAcrossARecovery() {
     source.commitGroup(0, DATED_GROUP);

@@ -236,7 +236,7 @@ class BackupRecoveryTest {
     target.getLedger(2).appendWatermark(0, new HistoryMark(77, 1), WatermarkExceptions.NONE);
 
     assertThatThrownBy(() -> target.recoverShards(backup))
-        .hasMessageContaining("ends before sequence 0");
+        .hasMessageContaining("may be an old copy: it ends before sequence 0");
   }
 
   private Backup saveBackupDuringDrop() throws IOException {

@@ -6,19 +6,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.leglock.participant.ledger.EntryType;
+import io.leglock.participant.ledger.LedgerGap;
 import io.leglock.participant.ledger.LedgerWriter;
 import io.leglock.participant.ledger.LockTerms;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.client.RecoveryChange;
+import io.leglock.protocol.message.client.ShardControls;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.message.session.WatermarkExceptions;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -130,9 +133,10 @@ class ClusterRecoveryTest {
 
   @Test
   void refusesALedgerWithTheOnlyLockOfAGroupThatItsSubstituteWitnessSawFinish() {
-    cluster.appendLock(0, 0, ONE_VENUE_GROUP);
+    LockTerms terms =
+        new LockTerms(ONE_VENUE_GROUP.toVenueOrder(0), FILLS, List.of(0), /* witness= */ 2);
+    cluster.getLedger(0).appendTerms(EntryType.RESERVED, 0, 0, terms);
     cluster.getLedger(2).appendWatermark(0, new HistoryMark(77, 1), WatermarkExceptions.NONE);
-    cluster.closedVenues = Set.of(1);
 
     assertThatThrownBy(() -> cluster.recoverShards(null, 1))
         .hasMessageContaining("ends before the outcome of group \"single\"");
@@ -192,6 +196,38 @@ class ClusterRecoveryTest {
       throw new IllegalStateException("recoverShards failed for another reason", refusal);
     }
     assertThat(refusal).isNull();
+  }
+
+  @Test
+  void asksForAnEmptyDiskAtAVenueWithAnUnfinishedBackfill() {
+    LedgerGap gap = new LedgerGap(0, 0, List.of(), 0, 2, 9, List.of(), List.of());
+    cluster
+        .getLedger(1)
+        .appendWatermark(0, HistoryMark.NONE, WatermarkExceptions.NONE, List.of(gap));
+
+    cluster.recoverShards(null, 1);
+
+    assertThat(cluster.progressLines)
+        .filteredOn(line -> line.contains("empty disk"))
+        .singleElement()
+        .asString()
+        .contains("the backfill of V01 cannot continue");
+  }
+
+  @Test
+  void refusesALedgerThatLostADateToADropWhichNoInputHas() {
+    int epochDay = 20_826;
+    LedgerGap filledGap = new LedgerGap(0, 0, List.of(), 0, 9, 9, List.of(), List.of(epochDay));
+    cluster
+        .getLedger(1)
+        .appendWatermark(0, HistoryMark.NONE, WatermarkExceptions.NONE, List.of(filledGap));
+
+    assertThatThrownBy(() -> cluster.recoverShards(null))
+        .hasMessageContainingAll("dropped tradeDate 2027-01-08", "--accept-incomplete V01`");
+
+    TradeDateStatus drop = new TradeDateStatus(epochDay, TradeDateStatus.State.DROPPED, 0, 0);
+    cluster.applyChange(0, RecoveryChange.ofControls(new ShardControls(List.of(), List.of(drop))));
+    cluster.recoverShards(null);
   }
 
   @Test

@@ -29,7 +29,6 @@ import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.market.Markets;
-import io.leglock.protocol.market.VenueSchedule;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
@@ -86,7 +85,6 @@ final class RecoveryFixture {
       IntStream.range(0, SHARD_COUNT)
           .mapToObj(index -> new ShardClient(this::sendRecoveryRequest, index))
           .toList();
-  Set<Integer> closedVenues = Set.of();
   final List<String> findings = new ArrayList<>();
   final List<String> progressLines = new ArrayList<>();
   private final Path root;
@@ -358,11 +356,7 @@ final class RecoveryFixture {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    LedgerSet ledgers = new LedgerSet(directories, CLUSTER_ID, Set.of(incompleteVenues));
-    ledgers.setSchedules(
-        venue ->
-            closedVenues.contains(venue) ? VenueSchedule.ALWAYS_CLOSED : VenueSchedule.ALWAYS_OPEN);
-    return ledgers;
+    return new LedgerSet(directories, CLUSTER_ID, Set.of(incompleteVenues));
   }
 
   private void onMessage(Address receiver, Message message) {

@@ -38,6 +38,7 @@ public record LedgerSegment(StoredLedger ledger, long number) {
       ledger.scanSegment(number, reader);
     } else {
       ledger.readSegment(number, reader);
+      ledger.requireNoLostDate(reader, tradeDate);
     }
   }
 

@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.leglock.participant.ledger.EntryType;
 import io.leglock.participant.ledger.LedgerEvent;
+import io.leglock.participant.ledger.LedgerGap;
+import io.leglock.participant.ledger.LedgerRetention;
 import io.leglock.participant.ledger.LedgerWriter;
 import io.leglock.participant.ledger.LockTerms;
 import io.leglock.participant.ledger.StoredLedger;
@@ -17,6 +19,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.IndexedLeg;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
+import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.group.Units;
 import io.leglock.protocol.group.VenueOrder;
 import io.leglock.protocol.market.Contract;
@@ -24,6 +27,8 @@ import io.leglock.protocol.market.Instrument;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.market.TradingStatus;
+import io.leglock.protocol.message.session.HistoryMark;
+import io.leglock.protocol.message.session.WatermarkExceptions;
 import io.leglock.storage.log.MemoryLog;
 import io.leglock.storage.log.SegmentRewriter;
 import java.io.ByteArrayOutputStream;
@@ -35,6 +40,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +95,32 @@ class LedgerExporterTest {
         .hasRootCauseMessage("Stream closed");
   }
 
+  @Test
+  void refusesADateThatTheShardsDroppedDuringABackfill() throws IOException {
+    LocalDate date = LocalDate.of(2027, 1, 8);
+    LedgerGap filledGap =
+        new LedgerGap(0, 1, List.of(), 0, 9, 9, List.of(), List.of(TradeDates.toEpochDay(date)));
+    List<StoredLedger> ledgers = List.of(writeLedger(0, 100, List.of(filledGap)));
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+
+    for (LocalDate selectedDate : Arrays.asList(date, null)) {
+      assertThatThrownBy(
+              () -> LedgerExporter.exportLedgers(ledgers, selectedDate, false, MARKETS, out))
+          .hasMessageContaining("dropped tradeDate 2027-01-08 during a backfill of V00");
+    }
+    LedgerExporter.exportLedgers(ledgers, date.plusDays(1), false, MARKETS, out);
+    assertThat(out.size()).isZero();
+
+    LedgerRetention.hideTradeDate(
+        ledgers.get(0),
+        date,
+        () -> LedgerExporter.exportLedgers(ledgers, date, true, MARKETS, out));
+    assertThat(out.toString(StandardCharsets.UTF_8)).contains("2027-01-08");
+    out.reset();
+    LedgerExporter.exportLedgers(ledgers, null, false, MARKETS, out);
+    assertThat(out.toString(StandardCharsets.UTF_8)).isNotEmpty().doesNotContain("2027-01-08");
+  }
+
   private static Instrument createInstrument(String size) {
     BigDecimal unit = new BigDecimal(size);
     Contract contract = new Contract(new Units(unit, unit, unit), "USD", Map.of());
@@ -96,10 +128,17 @@ class LedgerExporterTest {
   }
 
   private StoredLedger writeLedger(int venue, int groupCount) throws IOException {
+    return writeLedger(venue, groupCount, List.of());
+  }
+
+  /** Only the first segment has {@code gaps}. */
+  private StoredLedger writeLedger(int venue, int groupCount, List<LedgerGap> gaps)
+      throws IOException {
     MemoryLog log = new MemoryLog();
     LedgerWriter writer =
         new LedgerWriter(venue, log, () -> random.nextLong(1L << 51), () -> random.nextInt());
-    writer.appendCheckpoint(() -> {});
+    writer.appendCheckpoint(
+        () -> writer.appendWatermark(0, HistoryMark.NONE, WatermarkExceptions.NONE, gaps));
     for (int sequence = 0; sequence < groupCount; sequence++) {
       writer.setGrantedTtlMs(random.nextInt(2) * 500);
       writer.recordTime(0);
