@@ -1,3 +1,4 @@
+import io.leglock.server.ClusterClients;
 import io.leglock.client.FeedBatch;
 import io.leglock.client.FeedListener;
 import io.leglock.client.FeedSubscription;
@@ -18,7 +19,7 @@ public final class ReadHistory {
 
   public static void main(String[] arguments) throws Exception {
     ClusterDirectory cluster = new ClusterDirectory(Path.of(arguments[0]));
-    try (LeglockClient client = cluster.connectClient(cluster.readConfig(), Files.readString(Path.of(arguments[1])))) {
+    try (LeglockClient client = ClusterClients.connectClient(cluster, cluster.readConfig(), Files.readString(Path.of(arguments[1])))) {
       client.getTopology().join();
       System.out.println("connected");
       for (Scanner in = new Scanner(System.in); in.hasNextLine(); ) {

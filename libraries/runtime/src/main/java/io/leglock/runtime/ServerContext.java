@@ -1,12 +1,12 @@
 package io.leglock.runtime;
 
-import io.leglock.client.LeglockClient;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.Endpoint;
+import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.validation.FieldChecks;
 import io.leglock.runtime.config.ClusterConfig;
@@ -19,7 +19,8 @@ import io.leglock.runtime.config.replication.ConfigStore;
 import io.leglock.runtime.fault.FaultRequest;
 import io.leglock.runtime.http.HttpSettings;
 import io.leglock.runtime.http.NodeInfo;
-import io.leglock.runtime.monitor.ClusterMonitor;
+import io.leglock.runtime.http.ProblemException;
+import io.leglock.runtime.monitor.ClusterMembers;
 import io.leglock.runtime.monitor.ProcessMonitor;
 import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.disk.DiskFaults;
@@ -241,7 +242,7 @@ public final class ServerContext implements AutoCloseable {
     commands.replaceAll(
         (path, handler) ->
             (token, body) -> {
-              configStore.requireCurrentAdmin(token, ActorHost.getNowNs());
+              requireCurrentAdmin(configStore, token, ActorHost.getNowNs());
               return handler.handleRequest(token, body);
             });
     // Only this route works without a quorum, since it ends an injected partition.
@@ -249,6 +250,20 @@ public final class ServerContext implements AutoCloseable {
       commands.put(FaultRequest.PATH, createRoute(body -> injectFault(server, linkFaults, body)));
     }
     return createNodeInfo(server::findWaitReason, commands);
+  }
+
+  /**
+   * Throws unless {@code token} is a current admin token. It needs no lease, since a rollback
+   * withholds the lease, and a recovery must follow.
+   */
+  public static void requireCurrentAdmin(ConfigStore store, String token, long nowNs) {
+    if (!store.hasRecoveryAccess(nowNs)) {
+      throw new ProblemException(
+          ErrorCode.NO_QUORUM, store.findWaitReason().orElse(PolicySource.NO_LEASE_REASON));
+    }
+    if (!store.getPolicy().isAdmin(token)) {
+      throw new ProblemException(ErrorCode.FORBIDDEN, "the token is not an admin token");
+    }
   }
 
   public NodeInfo createNodeInfo(
@@ -294,11 +309,9 @@ public final class ServerContext implements AutoCloseable {
         endpoint, tls.getServerCredentials()::getPublicContext, directory.getAuthorityFiles());
   }
 
-  public LeglockClient connectClient() {
-    LeglockClient client =
-        addResource(directory.connectToShards(configStore.getConfig(), readServiceToken()));
-    monitor.watchThread("gateway client " + ++clientCount, client::runProbe);
-    return client;
+  /** Returns a name for the thread of one more client of this process's gateway. */
+  public String createClientName() {
+    return "gateway client " + ++clientCount;
   }
 
   public String readServiceToken() {
@@ -315,14 +328,14 @@ public final class ServerContext implements AutoCloseable {
     return isAddress || ProcessConfig.isLoopback(host) ? host : "0.0.0.0";
   }
 
-  private ClusterMonitor.Members listMembers() {
+  private ClusterMembers listMembers() {
     ClusterConfig config = configStore.getConfig();
-    return new ClusterMonitor.Members(
+    return new ClusterMembers(
         config.listProcesses().stream()
             .filter(configStore.getTransition()::isNeeded)
             .map(
                 process ->
-                    new ClusterMonitor.Member(
+                    new ClusterMembers.Member(
                         process.name(),
                         URI.create(config.getHttpUrl(process)),
                         directory.findStatusToken(process.name())))

@@ -18,7 +18,7 @@ import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.VenueConfig;
 import io.leglock.runtime.config.YamlFiles;
 import io.leglock.runtime.fault.FaultRequest;
-import io.leglock.runtime.http.HttpServer;
+import io.leglock.runtime.http.MonitoringRoutes;
 import io.leglock.runtime.monitor.LockHistory;
 import io.leglock.runtime.warmup.ClassPreloader;
 import io.leglock.runtime.warmup.IdleWarmUp;
@@ -220,7 +220,7 @@ public final class VenueHost implements Server {
         .createConfigService(socketHost, context.addResource(socketHost.createSibling("config")))
         .startFollower(Address.ofVenue(context.self.getIndex()), "");
     context.addResource(
-        HttpServer.startVenue(
+        MonitoringRoutes.startVenueServer(
             context.createHttpSettings(context.self.httpPort()),
             context.registerServer(server, Map.of())));
     return server;

@@ -6,6 +6,7 @@ import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.HaltChange;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.replication.ConfigChange;
+import io.leglock.server.ClusterClients;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,7 +32,8 @@ final class ClusterHistory {
     }
     ClusterDirectory directory = options.getDirectory();
     try (LeglockClient client =
-        directory.connectToShards(directory.readConfigOrFallback(), directory.readCallerToken())) {
+        ClusterClients.connectToShards(
+            directory, directory.readConfigOrFallback(), directory.readCallerToken())) {
       List<HaltChange> changes = client.listHaltChanges().join();
       Markets markets = client.getMarkets().join();
       changes.forEach(change -> rows.add(toRow(change, markets)));

@@ -8,6 +8,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.server.ClusterClients;
 import io.leglock.transport.HostSettings;
 import io.leglock.transport.TlsIdentity;
 import io.leglock.transport.TlsSettings;
@@ -78,7 +79,7 @@ final class KillSwitchCommand implements Runnable {
    */
   private LeglockClient connectClient(ClusterDirectory directory, ClusterConfig config) {
     if (position == Position.OFF || !config.usesTls()) {
-      return directory.connectToShards(config, directory.readCallerToken());
+      return ClusterClients.connectToShards(directory, config, directory.readCallerToken());
     }
     List<Path> certificateFiles =
         config.coordinators().stream()

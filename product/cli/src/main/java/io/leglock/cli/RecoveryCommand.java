@@ -27,6 +27,7 @@ import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.server.ClusterClients;
 import java.io.FileDescriptor;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -63,7 +64,8 @@ abstract class RecoveryCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ClusterDirectory directory = getDirectory();
     ClusterConfig config = new ConfigClient(directory, TIMEOUT, System.err::println).fetchConfig();
-    try (LeglockClient client = directory.connectToShards(config, directory.readCallerToken())) {
+    try (LeglockClient client =
+        ClusterClients.connectToShards(directory, config, directory.readCallerToken())) {
       return runOnShards(
           config,
           client.getMarkets().join(),

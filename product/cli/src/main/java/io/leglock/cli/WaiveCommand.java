@@ -7,6 +7,7 @@ import io.leglock.protocol.group.NameFormat;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.server.ClusterClients;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -39,7 +40,8 @@ final class WaiveCommand implements Runnable {
     ClusterConfig config = directory.readConfigOrFallback();
     List<Integer> venues =
         VenueOperator.resolveVenues(config, names).stream().map(ProcessConfig::getIndex).toList();
-    try (LeglockClient client = directory.connectToShards(config, directory.readCallerToken())) {
+    try (LeglockClient client =
+        ClusterClients.connectToShards(directory, config, directory.readCallerToken())) {
       List<Integer> awaitedVenues = client.waiveVenues(venues).join();
       System.err.printf("No shard waits for %s.%n", formatVenues(venues));
       if (!awaitedVenues.isEmpty()) {

@@ -11,6 +11,7 @@ import io.leglock.runtime.config.FileLocks;
 import io.leglock.runtime.config.MarketChange;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.replication.ConfigRoutes;
+import io.leglock.server.ClusterClients;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Base64;
@@ -40,7 +41,9 @@ public final class MarketOperator implements AutoCloseable {
     this.progress = progress;
     configClient = new ConfigClient(directory, timeout, progress);
     ClusterConfig config = directory.readConfigOrFallback();
-    client = directory.connectToShards(config, new AdminClient(directory, config).readToken());
+    client =
+        ClusterClients.connectToShards(
+            directory, config, new AdminClient(directory, config).readToken());
   }
 
   public Markets fetchMarkets() {

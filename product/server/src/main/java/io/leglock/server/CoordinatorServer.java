@@ -19,7 +19,7 @@ import io.leglock.runtime.Server;
 import io.leglock.runtime.ServerContext;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ShardConfig;
-import io.leglock.runtime.config.replication.ConfigService;
+import io.leglock.runtime.config.replication.ConfigNodeService;
 import io.leglock.runtime.config.replication.NodeShards;
 import io.leglock.runtime.http.NodeInfo;
 import io.leglock.runtime.http.ResumeRequest;
@@ -136,9 +136,13 @@ final class CoordinatorServer implements Server, NodeShards {
     CoordinatorServer server = new CoordinatorServer(context);
     ActorHost socketHost = server.lanes.get(0).host();
     ActorHost configHost = socketHost.createSibling("config");
-    ConfigService configService = context.createConfigService(socketHost, configHost);
-    Map<String, NodeInfo.AdminHandler> configRoutes =
-        configService.startNode(server.node, context.openLog("config-log", configHost), server);
+    ConfigNodeService configService =
+        ConfigNodeService.start(
+            context.createConfigService(socketHost, configHost),
+            server.node,
+            context.openLog("config-log", configHost),
+            server,
+            context.metrics);
     server.runOnLanes(lane -> lane.setConfigReadListener(configService::queueShardRead));
     server.lanes.forEach(
         lane ->
@@ -146,7 +150,7 @@ final class CoordinatorServer implements Server, NodeShards {
                 lane.host(), lane.actor().getReplicaHost(), shard -> "shard " + shard));
     server.replicaHosts.addHost(
         configHost, configService.getReplicaHost(), generation -> "the config log");
-    LeglockClient client = context.connectClient();
+    LeglockClient client = ClusterClients.connectService(context);
     if (context.self.fixPort() != 0) {
       GatewayServer.startFix(
           context, context.self.fixPort(), server.feedHub, server::mayHaveOutcome);
@@ -154,7 +158,7 @@ final class CoordinatorServer implements Server, NodeShards {
     context.addResource(
         HttpGateway.startCoordinator(
             context.createHttpSettings(context.self.httpPort()),
-            server.addResumeRoute(context.registerServer(server, configRoutes)),
+            server.addResumeRoute(context.registerServer(server, configService.listRoutes())),
             client,
             server.feedHub,
             server::mayHaveOutcome,

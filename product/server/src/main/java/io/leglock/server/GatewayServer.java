@@ -182,7 +182,7 @@ public final class GatewayServer implements Server {
     return FeedHub.createForHeap(
         config.clusterId(),
         config.shards().size(),
-        context.connectClient()::sendFeedQuery,
+        ClusterClients.connectService(context)::sendFeedQuery,
         context.metrics);
   }
 
@@ -213,7 +213,12 @@ public final class GatewayServer implements Server {
       HttpSettings settings = context.createHttpSettings(httpPort);
       context.addResource(
           HttpGateway.startCoordinator(
-              settings, nodeInfo, context.connectClient(), feedHub, LocalOutcomes.NONE, List::of));
+              settings,
+              nodeInfo,
+              ClusterClients.connectService(context),
+              feedHub,
+              LocalOutcomes.NONE,
+              List::of));
       LOG.info("the HTTP gateway listens on {}", settings.listen());
     }
   }
@@ -230,7 +235,9 @@ public final class GatewayServer implements Server {
             localOutcomes,
             FixSettings.DEFAULT_MAX_LIST_AGE);
     context
-        .addResource(new FixGateway(settings, context.connectClient(), feedHub, context.metrics))
+        .addResource(
+            new FixGateway(
+                settings, ClusterClients.connectService(context), feedHub, context.metrics))
         .registerThreads(context.monitor::watchThread);
     LOG.info("the FIX gateway listens on {}", settings.listen());
   }

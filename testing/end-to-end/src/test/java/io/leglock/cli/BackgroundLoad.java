@@ -12,6 +12,7 @@ import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Side;
 import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.server.ClusterClients;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -64,7 +65,7 @@ final class BackgroundLoad implements AutoCloseable {
   private BackgroundLoad(ClusterDirectory directory, String token, LocalDate tradeDate) {
     this.tradeDate = tradeDate;
     this.directory = directory;
-    client = directory.connectClient(directory.readConfig(), token);
+    client = ClusterClients.connectClient(directory, directory.readConfig(), token);
     for (int thread = 0; thread < THREAD_COUNT; thread++) {
       workers.add(CompletableFuture.runAsync(this::submitGroups, executor));
     }
@@ -147,7 +148,8 @@ final class BackgroundLoad implements AutoCloseable {
   }
 
   private LeglockClient connectClient() {
-    return directory.connectClient(directory.readConfig(), directory.readAdminToken());
+    return ClusterClients.connectClient(
+        directory, directory.readConfig(), directory.readAdminToken());
   }
 
   private long countCommits() {

@@ -14,6 +14,7 @@ import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.runtime.config.AtomicFiles;
+import io.leglock.server.ClusterClients;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -127,7 +128,8 @@ class GatewayEndToEndTest {
             new GroupId(8, "forged"),
             List.of(new Leg(0, 1, Side.BUY, 1, 10_025), new Leg(1, 1, Side.SELL, 1, 9_975)));
     try (LeglockClient client =
-        cluster.directory.connectToShards(cluster.directory.readConfig(), serviceToken)) {
+        ClusterClients.connectToShards(
+            cluster.directory, cluster.directory.readConfig(), serviceToken)) {
       for (String name : List.of("desk", "service-G0", "admin")) {
         assertThat(client.trySubmitOnBehalfOf(name, group, Duration.ofMillis(200)).join().outcome())
             .isNull();

@@ -12,6 +12,7 @@ import io.leglock.protocol.message.client.Halt;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.fault.FaultRequest;
+import io.leglock.server.ClusterClients;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -110,8 +111,10 @@ class KillSwitchEndToEndTest {
   @Test
   void concurrentHaltsGetDistinctIds() {
     try (LeglockClient client =
-        cluster.directory.connectClient(
-            cluster.directory.readConfig(), cluster.directory.readAdminToken())) {
+        ClusterClients.connectClient(
+            cluster.directory,
+            cluster.directory.readConfig(),
+            cluster.directory.readAdminToken())) {
       List<CompletableFuture<Halt>> halts =
           Stream.generate(() -> client.haltTrading(LeglockClient.ALL_ACCOUNTS)).limit(30).toList();
       assertThat(halts).map(CompletableFuture::join).doesNotHaveDuplicates();
@@ -201,7 +204,8 @@ class KillSwitchEndToEndTest {
   void onlyAServiceTokenReplacesItsNameInTheHistory() {
     ClusterDirectory directory = cluster.directory;
     for (String token : List.of(directory.readAdminToken(), directory.readServiceToken("C0"))) {
-      try (LeglockClient client = directory.connectClient(directory.readConfig(), token)) {
+      try (LeglockClient client =
+          ClusterClients.connectClient(directory, directory.readConfig(), token)) {
         client.haltTradingOnBehalfOf("carol", LeglockClient.ALL_ACCOUNTS).join();
       }
       cluster.runCommand("kill-switch off");

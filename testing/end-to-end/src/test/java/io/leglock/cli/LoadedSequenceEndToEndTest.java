@@ -10,6 +10,7 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Side;
 import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.server.ClusterClients;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -194,6 +195,7 @@ class LoadedSequenceEndToEndTest {
 
   private LeglockClient connectClient() {
     ClusterDirectory directory = cluster.cli.directory;
-    return directory.connectClient(directory.readConfig(), directory.readAdminToken());
+    return ClusterClients.connectClient(
+        directory, directory.readConfig(), directory.readAdminToken());
   }
 }

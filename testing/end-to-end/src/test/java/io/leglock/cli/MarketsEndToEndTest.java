@@ -13,6 +13,7 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.server.ClusterClients;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -98,7 +99,7 @@ class MarketsEndToEndTest {
   @Test
   void tradesThroughTheJavaClient() {
     try (LeglockClient client =
-        cluster.directory.connectClient(cluster.directory.readConfig(), token)) {
+        ClusterClients.connectClient(cluster.directory, cluster.directory.readConfig(), token)) {
       Markets markets = client.getMarkets().join();
       Group group = createGroup(markets, "java");
       Polling.waitUntilClear(
@@ -172,7 +173,7 @@ class MarketsEndToEndTest {
         "line 16: referencePrice is \"x\"");
 
     try (LeglockClient client =
-        cluster.directory.connectClient(cluster.directory.readConfig(), token)) {
+        ClusterClients.connectClient(cluster.directory, cluster.directory.readConfig(), token)) {
       Markets before = client.getMarkets().join();
       assertThat(cluster.runCommand("markets apply " + writeFile("changed.yaml", changed)))
           .contains("1 redefined (ESH7)", "Venue EBS: added", "1 added (fx/jdoe)");

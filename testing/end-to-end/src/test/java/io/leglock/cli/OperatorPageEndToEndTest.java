@@ -16,6 +16,7 @@ import io.leglock.runtime.ClusterHttpClient;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.fault.FaultRequest;
+import io.leglock.server.ClusterClients;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -101,7 +102,8 @@ class OperatorPageEndToEndTest {
             MARKUP_ID,
             List.of(new Leg(0, 1, Side.BUY, 10, 10_025), new Leg(1, 2, Side.SELL, 10, 15_000)));
     try (LeglockClient client =
-        cluster.getDirectory().connectClient(cluster.getConfig(), cluster.getAdminToken())) {
+        ClusterClients.connectClient(
+            cluster.getDirectory(), cluster.getConfig(), cluster.getAdminToken())) {
       Polling.waitUntilClear(
           CliCluster.TIMEOUT,
           () -> client.submit(unfillable).join().outcome() == null ? "no outcome" : null);

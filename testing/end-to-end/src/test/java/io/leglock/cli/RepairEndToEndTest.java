@@ -11,6 +11,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Side;
+import io.leglock.server.ClusterClients;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -217,8 +218,8 @@ class RepairEndToEndTest {
   }
 
   private static LeglockClient connectClient() {
-    return cluster.directory.connectClient(
-        cluster.directory.readConfig(), cluster.directory.readAdminToken());
+    return ClusterClients.connectClient(
+        cluster.directory, cluster.directory.readConfig(), cluster.directory.readAdminToken());
   }
 
   private static Path getGroupFile(int node, int shard) {

@@ -8,6 +8,7 @@ import io.leglock.client.TradeDateList;
 import io.leglock.harness.benchmark.FixInitiator;
 import io.leglock.operations.Polling;
 import io.leglock.protocol.group.Group;
+import io.leglock.server.ClusterClients;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -183,8 +184,10 @@ class RetentionEndToEndTest extends TradingFixture {
       assertThat(postGroup("id-" + index, "2027-02-01").statusCode()).isEqualTo(200);
     }
     try (LeglockClient admin =
-        cluster.directory.connectClient(
-            cluster.directory.readConfig(), cluster.directory.readCallerToken())) {
+        ClusterClients.connectClient(
+            cluster.directory,
+            cluster.directory.readConfig(),
+            cluster.directory.readCallerToken())) {
       TradeDateList outdated = admin.listTradeDates().join();
       assertThat(postGroup("late", "2027-02-01").statusCode()).isEqualTo(200);
       cluster.runCommand("trade-date close 2027-02-01");

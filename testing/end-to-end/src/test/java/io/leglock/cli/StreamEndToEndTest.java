@@ -12,6 +12,7 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.server.ClusterClients;
 import java.io.BufferedReader;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -76,7 +77,7 @@ class StreamEndToEndTest {
   }
 
   private static LeglockClient connectClient(CliCluster cluster, String token) {
-    return cluster.directory.connectClient(cluster.directory.readConfig(), token);
+    return ClusterClients.connectClient(cluster.directory, cluster.directory.readConfig(), token);
   }
 
   /** Gives each ID an outcome in the followed account and in another. */

@@ -12,6 +12,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.server.ClusterClients;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -89,8 +90,8 @@ class TradingEndToEndTest extends TradingFixture {
   void isolatesAccountsInJavaClient() {
     Group group = createGroup(OWN_ACCOUNT, "private");
     ClusterConfig config = cluster.directory.readConfig();
-    try (LeglockClient own = cluster.directory.connectClient(config, ownToken);
-        LeglockClient other = cluster.directory.connectClient(config, otherToken)) {
+    try (LeglockClient own = ClusterClients.connectClient(cluster.directory, config, ownToken);
+        LeglockClient other = ClusterClients.connectClient(cluster.directory, config, otherToken)) {
       assertThat(other.submit(group, CliCluster.TIMEOUT).join().errorCode())
           .isEqualTo(ErrorCode.FORBIDDEN);
       for (int account : new int[] {OWN_ACCOUNT, LeglockClient.ALL_ACCOUNTS}) {

@@ -1,7 +1,5 @@
 package io.leglock.runtime.config;
 
-import io.leglock.client.ClientSettings;
-import io.leglock.client.LeglockClient;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.market.Manifest;
 import io.leglock.protocol.market.MarketTable;
@@ -10,7 +8,6 @@ import io.leglock.runtime.config.replication.ConfigRecord;
 import io.leglock.runtime.config.replication.RecordFile;
 import io.leglock.storage.disk.DurableFiles;
 import io.leglock.transport.AuthorityFiles;
-import io.leglock.transport.HostSettings;
 import io.leglock.transport.TlsSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -209,19 +206,6 @@ public record ClusterDirectory(Path root, Path configFile, @Nullable String call
         .flatMap(stored -> stored.findValidRecord(file.clusterId()).stream())
         .map(ConfigRecord::config)
         .reduce(file, (newest, other) -> other.revision() > newest.revision() ? other : newest);
-  }
-
-  /** Returns a client of the cluster without waiting for a connection. */
-  public LeglockClient connectClient(ClusterConfig config, String token) {
-    return LeglockClient.connect(
-        config.listSeeds(), ClientSettings.of(token), findClientTls(config));
-  }
-
-  /** Like {@link #connectClient}, for an admin's or a gateway's token. It needs no gateway. */
-  public LeglockClient connectToShards(ClusterConfig config, String token) {
-    return LeglockClient.connectToShards(
-        HostSettings.forOperator(config.listSeeds()).withTls(findClientTls(config)),
-        ClientSettings.of(token));
   }
 
   public @Nullable TlsSettings findClientTls(ClusterConfig config) {

@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 
 /** The HTTP server of a coordinator or a venue. It shares no thread with the node's actors. */
 public final class HttpServer implements AutoCloseable {
@@ -36,14 +37,9 @@ public final class HttpServer implements AutoCloseable {
     workers.allowCoreThreadTimeOut(true);
   }
 
-  /** Serves the monitoring and admin routes. A venue's status has only public data. */
-  public static HttpServer startVenue(HttpSettings settings, NodeInfo node) {
-    HttpServer http = new HttpServer(new TcpServer("http", 1, /* datesInput= */ false));
-    http.bindPort(
-        settings,
-        node,
-        new MonitoringRoutes(node, List::of, http.workers).listNodeRoutes(Route.Access.PUBLIC));
-    return http;
+  /** Returns a server with one event loop, for requests that have no start timeout. */
+  public static HttpServer createForMonitoring() {
+    return new HttpServer(new TcpServer("http", 1, /* timestampsInput= */ false));
   }
 
   /** Returns the threads for handlers that block. */
@@ -61,9 +57,8 @@ public final class HttpServer implements AutoCloseable {
     workers.shutdown();
   }
 
-  public void bindPort(HttpSettings settings, NodeInfo node, List<Route> routes) {
-    bindPort(settings, node.accessPolicy(), node.metrics(), routes);
-    server.registerThreads(node.monitor()::watchThread);
+  public void registerThreads(BiConsumer<String, Executor> watcher) {
+    server.registerThreads(watcher);
   }
 
   public void bindPort(

@@ -37,6 +37,16 @@ public final class MonitoringRoutes {
     this.workers = workers;
   }
 
+  /** Serves the monitoring and admin routes. A venue's status has only public data. */
+  public static HttpServer startVenueServer(HttpSettings settings, NodeInfo node) {
+    HttpServer server = HttpServer.createForMonitoring();
+    node.bindServer(
+        server,
+        settings,
+        new MonitoringRoutes(node, List::of, server.getWorkers()).listNodeRoutes(Access.PUBLIC));
+    return server;
+  }
+
   /** Returns the routes of every process. */
   public List<Route> listNodeRoutes(Access statusAccess) {
     List<Route> routes = new ArrayList<>();

@@ -2,8 +2,9 @@ package io.leglock.runtime.http;
 
 import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.runtime.monitor.ClusterMonitor;
+import io.leglock.runtime.monitor.ClusterMembers;
 import io.leglock.runtime.monitor.ProcessMonitor;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -19,7 +20,7 @@ public record NodeInfo(
     Metrics metrics,
     PolicySource accessPolicy,
     ProcessMonitor monitor,
-    Supplier<ClusterMonitor.Members> members,
+    Supplier<ClusterMembers> members,
     Supplier<Optional<String>> waitReason,
     Map<String, AdminHandler> adminRoutes) {
   /** Handles a POST, and may block. An {@link IllegalArgumentException} becomes status 400. */
@@ -28,5 +29,11 @@ public record NodeInfo(
      * Returns JSON. {@code token} is an admin's in the last known policy, which may have no lease.
      */
     byte[] handleRequest(String token, byte[] body);
+  }
+
+  /** Serves {@code routes} under this process's policy, and watches the server's threads. */
+  public void bindServer(HttpServer server, HttpSettings settings, List<Route> routes) {
+    server.bindPort(settings, accessPolicy, metrics, routes);
+    server.registerThreads(monitor::watchThread);
   }
 }

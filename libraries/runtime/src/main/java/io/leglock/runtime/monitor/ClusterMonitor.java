@@ -34,12 +34,6 @@ public final class ClusterMonitor {
   private static final Duration NODE_TIMEOUT = Duration.ofSeconds(1);
   private static final long MAX_AGE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** A process. {@code statusToken} is the one that only this venue accepts. */
-  public record Member(String name, URI httpUrl, @Nullable String statusToken) {}
-
-  /** The configured processes, and the node names of each shard. */
-  public record Members(List<Member> processes, List<List<String>> placement) {}
-
   /** Has either a {@code status} or an {@code error}. */
   record ProcessStatus(
       String name, String role, URI httpUrl, @Nullable NodeStatus status, @Nullable String error) {}
@@ -50,7 +44,7 @@ public final class ClusterMonitor {
       Map<String, String> venueNames,
       Diagnosis diagnosis) {}
 
-  private final Supplier<Members> members;
+  private final Supplier<ClusterMembers> members;
   private final Supplier<Markets> markets;
   private final ProcessHttpClient http;
   private final Executor workers;
@@ -60,7 +54,7 @@ public final class ClusterMonitor {
   private volatile List<LockReport> previousLocks = List.of();
 
   public ClusterMonitor(
-      Supplier<Members> members,
+      Supplier<ClusterMembers> members,
       Supplier<Markets> markets,
       @Nullable AuthorityFiles authorities,
       Executor workers) {
@@ -82,10 +76,10 @@ public final class ClusterMonitor {
   }
 
   private CompletableFuture<byte[]> fetchAllProcesses(String adminToken) {
-    Members current = members.get();
+    ClusterMembers current = members.get();
     Instant startTime = Instant.now();
     List<CompletableFuture<ProcessStatus>> statuses =
-        current.processes.stream().map(member -> fetchProcess(member, adminToken)).toList();
+        current.processes().stream().map(member -> fetchProcess(member, adminToken)).toList();
     return CompletableFuture.allOf(statuses.toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> statuses.stream().map(CompletableFuture::join).toList())
         .thenApplyAsync(
@@ -94,7 +88,7 @@ public final class ClusterMonitor {
   }
 
   private Overview createOverview(
-      List<ProcessStatus> processes, Members current, Instant startTime) {
+      List<ProcessStatus> processes, ClusterMembers current, Instant startTime) {
     Markets names = markets.get();
     Map<String, NodeStatus> statuses = new LinkedHashMap<>();
     Map<String, String> venueNames = new LinkedHashMap<>();
@@ -110,19 +104,20 @@ public final class ClusterMonitor {
     statuses.keySet().forEach(name -> unreachableVenues.remove(venueNames.get(name)));
     Diagnosis diagnosis =
         Diagnosis.analyzeStatuses(
-                statuses, current.placement.size(), names, startTime, Instant.now())
+                statuses, current.placement().size(), names, startTime, Instant.now())
             .withLastKnownLocks(previousLocks, unreachableVenues);
     previousLocks = diagnosis.overdueLocks();
-    return new Overview(processes, current.placement, venueNames, diagnosis);
+    return new Overview(processes, current.placement(), venueNames, diagnosis);
   }
 
-  private CompletableFuture<ProcessStatus> fetchProcess(Member member, String adminToken) {
-    String name = member.name;
-    URI url = member.httpUrl;
+  private CompletableFuture<ProcessStatus> fetchProcess(
+      ClusterMembers.Member member, String adminToken) {
+    String name = member.name();
+    URI url = member.httpUrl();
     String role = ProcessConfig.getRoleOf(name);
     HttpRequest.Builder request = HttpRequest.newBuilder(url.resolve(NodeStatus.PATH));
     // A venue is another party, so it never sees a token that can trade.
-    String token = role.equals("venue") ? member.statusToken : adminToken;
+    String token = role.equals("venue") ? member.statusToken() : adminToken;
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
     }

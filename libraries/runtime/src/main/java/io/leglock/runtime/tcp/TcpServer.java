@@ -43,19 +43,19 @@ public final class TcpServer implements AutoCloseable {
 
   /** {@code protocol} is the lowercase prefix of thread names and metrics. */
   public TcpServer(String protocol, int eventLoopCount) {
-    this(protocol, eventLoopCount, /* datesInput= */ true);
+    this(protocol, eventLoopCount, /* timestampsInput= */ true);
   }
 
   /**
-   * Only a server of requests with a start timeout needs {@code datesInput}; see {@link
+   * Only a server of requests with a start timeout needs {@code timestampsInput}; see {@link
    * InputDelay}.
    */
-  public TcpServer(String protocol, int eventLoopCount, boolean datesInput) {
+  public TcpServer(String protocol, int eventLoopCount, boolean timestampsInput) {
     this.protocol = protocol;
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             eventLoopCount, new DefaultThreadFactory(protocol, true), NioIoHandler.newFactory());
-    eventLoops.forEach(loop -> inputDelays.put(loop, new InputDelay(loop, datesInput)));
+    eventLoops.forEach(loop -> inputDelays.put(loop, new InputDelay(loop, timestampsInput)));
   }
 
   /** Listens on {@code endpoint}, or closes this server and throws. */

@@ -1,8 +1,5 @@
 package io.leglock.runtime.warmup;
 
-import io.leglock.client.ClientActor;
-import io.leglock.protocol.message.Message;
-import io.leglock.transport.ActorHost;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
@@ -23,11 +20,6 @@ public final class ClassPreloader {
   private static final String CLASS_SUFFIX = ".class";
 
   private ClassPreloader() {}
-
-  /** Initializes what a process needs to submit groups. */
-  public static void preloadClient() {
-    preloadModules(Message.class, ActorHost.class, ClientActor.class);
-  }
 
   /** Initializes every class of each module that contains one of {@code members}. */
   public static void preloadModules(Class<?>... members) {

@@ -2,16 +2,15 @@ package io.leglock.runtime.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leglock.consensus.Replica;
+import io.leglock.storage.log.DurableLog;
 import org.junit.jupiter.api.Test;
 
 class ClassPreloaderTest {
   @Test
   void listsTheClassesOfOneModule() throws Exception {
-    assertThat(ClassPreloader.listModuleClasses(Replica.class))
+    assertThat(ClassPreloader.listModuleClasses(DurableLog.class))
         .contains(
-            "io.leglock.consensus.raft.Election",
-            "io.leglock.consensus.raft.PeerMessage$TimeoutNow")
-        .allMatch(name -> name.startsWith("io.leglock.consensus."));
+            "io.leglock.storage.log.SegmentWriter", "io.leglock.storage.log.FileLog$FileOperation")
+        .allMatch(name -> name.startsWith("io.leglock.storage."));
   }
 }

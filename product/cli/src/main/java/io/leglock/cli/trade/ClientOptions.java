@@ -6,6 +6,7 @@ import io.leglock.operations.ClusterException;
 import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.server.ClusterClients;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +46,7 @@ public final class ClientOptions {
   public LeglockClient connectClient() throws IOException {
     ClusterDirectory directory = cluster.getDirectory();
     String token = tokenFile == null ? directory.readCallerToken() : Files.readString(tokenFile);
-    LeglockClient client = directory.connectClient(directory.readConfig(), token);
+    LeglockClient client = ClusterClients.connectClient(directory, directory.readConfig(), token);
     try {
       awaitReply(client.getTopology());
       return client;

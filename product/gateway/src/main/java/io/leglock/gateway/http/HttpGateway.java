@@ -59,7 +59,7 @@ public final class HttpGateway {
                 () -> node.accessPolicy().getPolicy().markets(),
                 settings.authorities(),
                 workers)));
-    server.bindPort(settings, node, routes);
+    node.bindServer(server, settings, routes);
     return server;
   }
 

@@ -17,7 +17,7 @@ import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.http.HttpServer;
 import io.leglock.runtime.http.HttpSettings;
 import io.leglock.runtime.http.NodeInfo;
-import io.leglock.runtime.monitor.ClusterMonitor;
+import io.leglock.runtime.monitor.ClusterMembers;
 import io.leglock.runtime.monitor.ProcessMonitor;
 import java.io.IOException;
 import java.net.URI;
@@ -121,9 +121,9 @@ abstract class GatewayFixture {
         },
         monitor,
         () ->
-            new ClusterMonitor.Members(
+            new ClusterMembers(
                 httpUrls.entrySet().stream()
-                    .map(url -> new ClusterMonitor.Member(url.getKey(), url.getValue(), null))
+                    .map(url -> new ClusterMembers.Member(url.getKey(), url.getValue(), null))
                     .toList(),
                 List.of(List.of("C0"))),
         () -> Optional.ofNullable(waitReason),

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.runtime.http.HttpServer;
 import io.leglock.runtime.http.HttpSettings;
+import io.leglock.runtime.http.MonitoringRoutes;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -46,7 +47,7 @@ class MonitoringRoutesTest extends GatewayFixture {
   @Test
   void clusterStatusReportsASilentVenueAndSendsItNoToken() throws IOException {
     HttpSettings settings = new HttpSettings(new Endpoint("127.0.0.1", 0), null, null);
-    try (HttpServer venue = HttpServer.startVenue(settings, createNodeInfo("V00"));
+    try (HttpServer venue = MonitoringRoutes.startVenueServer(settings, createNodeInfo("V00"));
         ServerSocket silentVenue = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       httpUrls.put("V00", URI.create("http://127.0.0.1:" + venue.getPort()));
       httpUrls.put("V01", URI.create("http://127.0.0.1:" + silentVenue.getLocalPort()));

@@ -21,11 +21,13 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
+import io.leglock.protocol.message.Message;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.warmup.ClassPreloader;
 import io.leglock.runtime.warmup.MemoryCluster;
 import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.log.DurableLog;
+import io.leglock.transport.ActorHost;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -101,7 +103,7 @@ public final class CoordinatorWarmUp {
   }
 
   public static void preloadClasses() {
-    ClassPreloader.preloadClient();
+    ClassPreloader.preloadModules(Message.class, ActorHost.class, ClientActor.class);
     ClassPreloader.preloadModules(DurableLog.class, Replica.class, CoordinatorLane.class);
   }
 

@@ -19,6 +19,7 @@ import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.server.ClusterClients;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -113,7 +114,8 @@ public final class InterfaceBenchmark implements AutoCloseable {
     List<GroupSender> senders = new ArrayList<>();
     try (LeglockClient client = connectClient();
         LeglockClient controlClient =
-            cluster.getDirectory().connectToShards(cluster.getConfig(), cluster.getAdminToken())) {
+            ClusterClients.connectToShards(
+                cluster.getDirectory(), cluster.getConfig(), cluster.getAdminToken())) {
 
       setCpusPartitioned(protocol != Protocol.JAVA);
       List<LoadStream> measured = new ArrayList<>();
@@ -293,7 +295,8 @@ public final class InterfaceBenchmark implements AutoCloseable {
   }
 
   private LeglockClient connectClient() {
-    return cluster.getDirectory().connectClient(cluster.getConfig(), cluster.getAdminToken());
+    return ClusterClients.connectClient(
+        cluster.getDirectory(), cluster.getConfig(), cluster.getAdminToken());
   }
 
   private static String formatThroughput(long committedCount, long offeredCount, double seconds) {

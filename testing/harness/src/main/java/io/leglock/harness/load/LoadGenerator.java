@@ -1,16 +1,19 @@
 package io.leglock.harness.load;
 
+import io.leglock.client.ClientActor;
 import io.leglock.client.ClientSettings;
 import io.leglock.harness.audit.HistoryRecorder;
 import io.leglock.operations.ClusterException;
 import io.leglock.operations.Polling;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.Group;
+import io.leglock.protocol.message.Message;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.metrics.StageHistogram;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.warmup.ClassPreloader;
+import io.leglock.transport.ActorHost;
 import io.leglock.transport.TlsSettings;
 import java.io.Closeable;
 import java.io.IOException;
@@ -89,7 +92,7 @@ public final class LoadGenerator implements Closeable {
 
   /** Connects all clients at once, and waits until each is ready. */
   public Clients connectClients() {
-    ClassPreloader.preloadClient();
+    ClassPreloader.preloadModules(Message.class, ActorHost.class, ClientActor.class);
     boolean isPerAccount = plan.scenario().workload().clientPerAccount();
     List<String> accountTokens = isPerAccount ? cluster.readAccountTokens() : List.of();
     ClientSettings adminSettings = createSettings(cluster.readAdminToken());

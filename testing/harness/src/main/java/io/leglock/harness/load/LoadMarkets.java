@@ -5,6 +5,7 @@ import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.MarketChange;
+import io.leglock.server.ClusterClients;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -33,7 +34,7 @@ final class LoadMarkets implements AutoCloseable {
     client =
         plan.scenario().markets() == null && !NamedGroupMapper.isRequired(config.toCatalog())
             ? null
-            : cluster.connectClient(config, cluster.readAdminToken());
+            : ClusterClients.connectClient(cluster, config, cluster.readAdminToken());
     Markets current = client == null ? markets : client.getMarkets().join();
     if (plan.trace() != null) {
       // The trace was resolved under the scenario's markets.

@@ -9,8 +9,8 @@ import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.runtime.config.ShardConfig;
 import io.leglock.runtime.config.TokenConfig;
 import io.leglock.runtime.config.YamlFiles;
-import io.leglock.runtime.config.replication.ConfigActor;
 import io.leglock.runtime.config.replication.ConfigLease;
+import io.leglock.runtime.config.replication.ConfigNode;
 import io.leglock.runtime.config.replication.ConfigRecord;
 import io.leglock.runtime.config.replication.ConfigStore;
 import io.leglock.runtime.config.replication.ConfigVersion;
@@ -183,14 +183,14 @@ public final class ConfigOperator {
     for (CoordinatorProcess node : cluster.getCoordinators()) {
       if (node.isRunning()) {
         Objects.requireNonNull(hostsByProcess.get(node))
-            .submitToActor((actor, nowNs) -> tryPropose(actor, next));
+            .submitToActor((actor, nowNs) -> tryPropose(node.getConfigNode(), next));
       }
     }
   }
 
-  private void tryPropose(ConfigActor actor, ClusterConfig next) {
+  private void tryPropose(ConfigNode node, ClusterConfig next) {
     try {
-      var unused = actor.proposeChange(ClusterShape.ADMIN_TOKEN, next);
+      var unused = node.proposeChange(ClusterShape.ADMIN_TOKEN, next);
     } catch (RequestFailedException e) {
       context.metrics().countEvent("config_change_refused");
     }

@@ -12,6 +12,7 @@ import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.message.replica.ArchivePage;
 import io.leglock.runtime.config.replication.ConfigActor;
+import io.leglock.runtime.config.replication.ConfigNode;
 import io.leglock.runtime.config.replication.NodeShards;
 import io.leglock.simulation.runtime.DiskFiles;
 import io.leglock.simulation.runtime.EventLoop;
@@ -28,6 +29,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
@@ -44,7 +46,7 @@ public final class CoordinatorProcess extends NodeProcess
 
   private final List<CoordinatorLane> lanes = new ArrayList<>();
   private final Map<Integer, ShardArchive> archives = new TreeMap<>();
-  private @Nullable ConfigActor configActor;
+  private @Nullable ConfigNode configNode;
 
   CoordinatorProcess(Cluster cluster, int node) {
     super(cluster, NameFormat.COORDINATOR, node);
@@ -109,6 +111,10 @@ public final class CoordinatorProcess extends NodeProcess
     return DiskFiles.listFiles(getPath("log-" + lane), ".log");
   }
 
+  ConfigNode getConfigNode() {
+    return Objects.requireNonNull(configNode, "the node has no config actor");
+  }
+
   public void beginShutdown() {
     submitToLanes(CoordinatorLane::beginShutdown);
   }
@@ -116,9 +122,9 @@ public final class CoordinatorProcess extends NodeProcess
   /** Ends the replicas' part in Raft, as the server does just before it exits. */
   public void stopReplicas() {
     submitToLanes(lane -> lane.getReplicaHost().beginStop());
-    ConfigActor stoppingActor = configActor;
-    if (stoppingActor != null) {
-      submitTask(lanes.size(), nowNs -> stoppingActor.getReplicaHost().beginStop());
+    ConfigNode stoppingNode = configNode;
+    if (stoppingNode != null) {
+      submitTask(lanes.size(), nowNs -> stoppingNode.getReplicaHost().beginStop());
     }
   }
 
@@ -142,25 +148,30 @@ public final class CoordinatorProcess extends NodeProcess
   }
 
   private EventLoop createConfigLoop(ConfigHost config) {
-    for (CoordinatorLane lane : lanes) {
-      lane.setPolicyExpiry(0);
-      lane.setConfigReadListener(
-          read -> config.submitToActor((actor, nowNs) -> actor.onShardRead(read, nowNs)));
-    }
     Address address = Address.ofCoordinator(getIndex(), 0);
     MemoryLog log = openLog("config-log");
     ConfigActor actor =
-        ConfigActor.createForNode(
+        new ConfigActor(
             address,
+            "",
             config.store,
-            this,
-            log,
             cluster.getNetwork().createLink(address),
             new Random(context.random().nextLong()),
+            context.metrics());
+    ConfigNode node =
+        ConfigNode.addToActor(
+            actor,
+            this,
+            log,
             context.metrics(),
             () -> Instant.EPOCH.plusNanos(context.scheduler().getNowNs()),
             getClock().getNowNs());
-    configActor = actor;
+    configNode = node;
+    for (CoordinatorLane lane : lanes) {
+      lane.setPolicyExpiry(0);
+      lane.setConfigReadListener(
+          read -> config.submitToActor((unused, nowNs) -> node.onShardRead(read, nowNs)));
+    }
     return config.createLoop(address, actor, log::startSync, this);
   }
 
@@ -196,7 +207,7 @@ public final class CoordinatorProcess extends NodeProcess
 
   @Override
   void onStopped() {
-    configActor = null;
+    configNode = null;
     lanes.clear();
     archives.clear();
   }

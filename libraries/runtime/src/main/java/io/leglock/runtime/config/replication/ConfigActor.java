@@ -1,25 +1,16 @@
 package io.leglock.runtime.config.replication;
 
-import io.leglock.client.RequestFailedException;
-import io.leglock.consensus.raft.RaftReplicaHost;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
-import io.leglock.protocol.cluster.ConfigRead;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.message.ConfigMessage;
 import io.leglock.protocol.message.Message;
-import io.leglock.protocol.message.replica.ConsensusMessage;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterVersions;
-import io.leglock.storage.log.DurableLog;
-import java.time.InstantSource;
-import java.util.Objects;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +22,9 @@ public final class ConfigActor implements Actor {
   private final ConfigFollower follower;
   private final ConfigFetcher fetcher;
   private final Metrics metrics;
-  private @Nullable ConfigNode node;
+  private @Nullable ConfigServer server;
 
-  /** Creates the actor of a venue, or of a gateway with a service {@code token}. */
+  /** Only a gateway has a service {@code token}. That of a node or a venue is empty. */
   public ConfigActor(
       Address self,
       String token,
@@ -51,48 +42,11 @@ public final class ConfigActor implements Actor {
     metrics.getGauge("max_cluster_version").set(ClusterVersions.SUPPORTED.max());
   }
 
-  public static ConfigActor createForNode(
-      Address self,
-      ConfigStore store,
-      NodeShards shards,
-      DurableLog durableLog,
-      Network network,
-      Random random,
-      Metrics metrics,
-      InstantSource clock,
-      long nowNs) {
-    ConfigActor actor = new ConfigActor(self, "", store, network, random, metrics);
-    actor.node =
-        new ConfigNode(
-            actor.context, actor.follower.lease, actor.fetcher, shards, durableLog, clock, nowNs);
-    return actor;
-  }
-
-  ConfigLog getLog() {
-    return Objects.requireNonNull(node, "only a coordinator node has a config log").log;
-  }
-
-  /**
-   * Validates {@code next} on the calling thread, and logs it.
-   *
-   * @throws RequestFailedException if this node does not lead the config log
-   */
-  public CompletableFuture<ConfigChange> proposeChange(String token, ClusterConfig next) {
-    ChangeValidator validator = getLog().createValidator(token);
-    return validator
-        .findEarlierChange(next)
-        .map(CompletableFuture::completedFuture)
-        .orElseGet(() -> getLog().appendChange(validator, validator.createEntry(token, next)));
-  }
-
-  /** Receives a read of a shard that this node leads. */
-  public void onShardRead(ConfigRead read, long nowNs) {
-    Objects.requireNonNull(node, "only a coordinator node has shards").onRead(read, nowNs);
-  }
-
-  /** Returns the config log's replicas on a coordinator node. */
-  public RaftReplicaHost getReplicaHost() {
-    return getLog().host;
+  /** Makes this the actor of a coordinator node. Call it before the first message. */
+  public <S extends ConfigServer> S addServer(ConfigServer.Factory<S> factory) {
+    S created = factory.createServer(context, follower.lease, fetcher);
+    server = created;
+    return created;
   }
 
   @Override
@@ -114,23 +68,23 @@ public final class ConfigActor implements Actor {
       return tryRouteUnlistedMessage(sender.index(), kind, in, nowNs);
     }
     if (isFromNode && store.isRefused(sender.index())) {
-      if (kind != ConfigMessage.Kind.POLL || node == null) {
+      if (kind != ConfigMessage.Kind.POLL || server == null) {
         return false;
       }
-      node.answerRemovedNodePoll(sender, ConfigPoll.decode(in));
-    } else if (kind == ConfigMessage.Kind.POLL && node != null) {
-      node.answerPoll(sender, ConfigPoll.decode(in), nowNs);
+      server.answerRemovedNodePoll(sender, ConfigPoll.decode(in));
+    } else if (kind == ConfigMessage.Kind.POLL && server != null) {
+      server.answerPoll(sender, ConfigPoll.decode(in), nowNs);
     } else if (kind == ConfigMessage.Kind.POLL && isFromNode) {
       // A venue answers a node's poll with one of its own, whose reply also renews its lease.
       context.pollNode(sender.index(), nowNs);
     } else if (kind == ConfigMessage.Kind.POLL_REPLY && isFromNode) {
       onReply(sender.index(), ConfigPoll.Reply.decode(in), nowNs);
-    } else if (kind == ConfigMessage.Kind.TABLE_REQUEST && node != null) {
-      node.publisher.answerTableRequest(sender, in.readString(), in.readString());
+    } else if (kind == ConfigMessage.Kind.TABLE_REQUEST && server != null) {
+      server.answerTableRequest(sender, in);
     } else if (kind == ConfigMessage.Kind.TABLE && isFromNode) {
       fetcher.onTable(sender.index(), MarketTable.decodeBytes(message.payload()), nowNs);
-    } else if (kind == ConfigMessage.Kind.CONSENSUS && isFromNode && node != null) {
-      node.log.onConsensusMessage(sender, ConsensusMessage.decode(in), nowNs);
+    } else if (kind == ConfigMessage.Kind.CONSENSUS && isFromNode && server != null) {
+      server.onConsensusMessage(sender, in, nowNs);
     } else {
       return false;
     }
@@ -140,8 +94,8 @@ public final class ConfigActor implements Actor {
   private void onReply(int sender, ConfigPoll.Reply reply, long nowNs) {
     if (reply.nonce() == context.nonce()) {
       fetcher.onReply(sender, reply, nowNs);
-      if (node != null) {
-        node.onReply(sender, reply);
+      if (server != null) {
+        server.onReply(sender, reply);
       }
       follower.onReply(sender, reply);
     }
@@ -168,11 +122,7 @@ public final class ConfigActor implements Actor {
 
   @Override
   public long poll(long nowNs) {
-    long deadlineNs = NO_DEADLINE;
-    if (node != null) {
-      deadlineNs = node.poll(nowNs);
-      metrics.getGauge("config_log_moving").set(node.log.isMoving() ? 1 : 0);
-    }
+    long deadlineNs = server == null ? NO_DEADLINE : server.poll(nowNs);
     deadlineNs = Math.min(deadlineNs, follower.poll(nowNs));
     boolean hasLease = nowNs < store.getLeaseExpiryNs();
     boolean isRolledBack = !hasLease && store.findMissingVersion().isPresent();

@@ -79,7 +79,7 @@ final class ConfigFollower {
 
   /** The number of targets does not grow with the size of the cluster. */
   private Set<Integer> selectTargets(long nowNs) {
-    List<Integer> logNodes = context.listShardNodes(ConfigLog.HOST_SHARD);
+    List<Integer> logNodes = context.listShardNodes(ConfigRecord.LOG_SHARD);
     Set<Integer> targets = new TreeSet<>(Set.of(context.selectRandom(logNodes)));
     lease.findGrantingNode().ifPresent(targets::add);
     if (nowNs >= getSearchStartNs()) {

@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * their {@link ConfigFetcher}.
  */
 final class ConfigLog {
-  /** The group runs on the nodes of this shard, and moves with it. */
-  static final int HOST_SHARD = 0;
-
   private static final String SPARE_AUTHOR = "(spare)";
 
   private record UpdateKey(ConfigVersion version, boolean commitsFile) {}
@@ -106,7 +103,7 @@ final class ConfigLog {
     return machine != null
         && !machine.replica.isRemoved()
         && !Set.copyOf(machine.replica.getStatus().votingNodes())
-            .equals(Set.copyOf(store.getTopology().shards().get(HOST_SHARD).nodes()));
+            .equals(Set.copyOf(store.getTopology().shards().get(ConfigRecord.LOG_SHARD).nodes()));
   }
 
   /**
@@ -208,7 +205,7 @@ final class ConfigLog {
     }
     String requirement =
         ", which needs a majority of "
-            + String.join(", ", store.getConfig().shards().get(HOST_SHARD).nodes());
+            + String.join(", ", store.getConfig().shards().get(ConfigRecord.LOG_SHARD).nodes());
     ShardStatus status = findStatus();
     if (status == null || (status.leaderNode() >= 0 && status.leaderNode() != node)) {
       throw new NotConfigLeaderException("the node does not lead the config log" + requirement);
@@ -226,7 +223,7 @@ final class ConfigLog {
   }
 
   private void applyPlacement() {
-    List<Integer> nodes = store.getTopology().shards().get(HOST_SHARD).nodes();
+    List<Integer> nodes = store.getTopology().shards().get(ConfigRecord.LOG_SHARD).nodes();
     int generation = store.getRecord().logGeneration();
     if (machine != null && machine.generation != generation) {
       machine = null;
@@ -235,7 +232,8 @@ final class ConfigLog {
       // The log has no archive to copy, and could otherwise depend on a node that never votes in
       // the shard.
       ShardStatus status = machine.replica.getStatus();
-      boolean awaitsShard = status.leaderNode() == node && !moveTracker.isPlaced(HOST_SHARD);
+      boolean awaitsShard =
+          status.leaderNode() == node && !moveTracker.isPlaced(ConfigRecord.LOG_SHARD);
       machine.replica.setDesiredNodes(awaitsShard ? status.votingNodes() : nodes);
       return;
     }

@@ -1,14 +1,21 @@
 package io.leglock.runtime.config.replication;
 
+import io.leglock.client.RequestFailedException;
+import io.leglock.consensus.raft.RaftReplicaHost;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ConfigRead;
+import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.message.ConfigMessage;
+import io.leglock.protocol.message.replica.ConsensusMessage;
+import io.leglock.protocol.metrics.Metrics;
+import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.storage.log.DurableLog;
 import java.time.InstantSource;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -16,14 +23,15 @@ import java.util.stream.Stream;
  * The parts of a {@link ConfigActor} that only a coordinator node has. It answers polls, and keeps
  * each {@link ReportedConfigVersion} of a poll or a reply, which thereby spreads among the nodes.
  */
-final class ConfigNode {
+public final class ConfigNode implements ConfigServer {
   private static final long STATUS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final int MAX_WAITING_POLL_COUNT = 4_096;
 
   final ConfigLog log;
-  final ConfigPublisher publisher;
 
+  private final ConfigPublisher publisher;
+  private final Metrics metrics;
   private final ConfigContext context;
   private final ConfigStore store;
   private final ConfigLease lease;
@@ -43,14 +51,16 @@ final class ConfigNode {
   private long nextStatusNs;
   private boolean isPlacementConfirmed;
 
-  ConfigNode(
+  private ConfigNode(
       ConfigContext context,
       ConfigLease lease,
       ConfigFetcher fetcher,
       NodeShards shards,
       DurableLog durableLog,
+      Metrics metrics,
       InstantSource clock,
       long nowNs) {
+    this.metrics = metrics;
     this.context = context;
     store = context.store();
     this.lease = lease;
@@ -65,12 +75,45 @@ final class ConfigNode {
     log = new ConfigLog(context, moveTracker, venueReports, durableLog, clock, nowNs);
   }
 
-  void onRead(ConfigRead read, long nowNs) {
+  /** Creates the node's part of {@code actor}, on the actor's thread. */
+  public static ConfigNode addToActor(
+      ConfigActor actor,
+      NodeShards shards,
+      DurableLog durableLog,
+      Metrics metrics,
+      InstantSource clock,
+      long nowNs) {
+    return actor.addServer(
+        (context, lease, fetcher) ->
+            new ConfigNode(context, lease, fetcher, shards, durableLog, metrics, clock, nowNs));
+  }
+
+  /**
+   * Validates {@code next} on the calling thread, and logs it.
+   *
+   * @throws RequestFailedException if this node does not lead the config log
+   */
+  public CompletableFuture<ConfigChange> proposeChange(String token, ClusterConfig next) {
+    ChangeValidator validator = log.createValidator(token);
+    return validator
+        .findEarlierChange(next)
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> log.appendChange(validator, validator.createEntry(token, next)));
+  }
+
+  /** Returns the config log's replicas. */
+  public RaftReplicaHost getReplicaHost() {
+    return log.host;
+  }
+
+  /** Receives a read of a shard that this node leads. */
+  public void onShardRead(ConfigRead read, long nowNs) {
     shardVersions.onRead(read, nowNs);
     moveTracker.onRead(read);
   }
 
-  void answerPoll(Address sender, ConfigPoll poll, long nowNs) {
+  @Override
+  public void answerPoll(Address sender, ConfigPoll poll, long nowNs) {
     ConfigVersion version = poll.reported().version();
     switch (sender.role()) {
       case COORDINATOR -> {
@@ -99,9 +142,19 @@ final class ConfigNode {
     }
   }
 
-  /** Tells a removed node that it has left, and takes nothing from it. */
-  void answerRemovedNodePoll(Address sender, ConfigPoll poll) {
+  @Override
+  public void answerRemovedNodePoll(Address sender, ConfigPoll poll) {
     sendReply(sender, poll, /* leaseNs= */ 0, /* isRemoved= */ true, "");
+  }
+
+  @Override
+  public void answerTableRequest(Address sender, Decoder in) {
+    publisher.answerTableRequest(sender, in.readString(), in.readString());
+  }
+
+  @Override
+  public void onConsensusMessage(Address sender, Decoder in, long nowNs) {
+    log.onConsensusMessage(sender, ConsensusMessage.decode(in), nowNs);
   }
 
   private void sendReply(
@@ -123,7 +176,8 @@ final class ConfigNode {
     context.network().send(sender, new ConfigMessage(ConfigMessage.Kind.POLL_REPLY, reply));
   }
 
-  void onReply(int node, ConfigPoll.Reply reply) {
+  @Override
+  public void onReply(int node, ConfigPoll.Reply reply) {
     store.addReportedVersion(
         new ReportedConfigVersion(NameFormat.COORDINATOR.format(node), reply.version()));
     store.addReportedVersion(reply.reported());
@@ -142,7 +196,8 @@ final class ConfigNode {
     }
   }
 
-  long poll(long nowNs) {
+  @Override
+  public long poll(long nowNs) {
     venueReports.pollUnverifiedVenues(nowNs);
     publisher.announceVersionIfDue(nowNs);
     long leaseNs = lease.getRemainingNs(nowNs);
@@ -166,6 +221,7 @@ final class ConfigNode {
       moveTracker.updateAwaitedNodes(
           Stream.concat(shards.listShardStatuses().stream(), Stream.ofNullable(log.findStatus())));
     }
+    metrics.getGauge("config_log_moving").set(log.isMoving() ? 1 : 0);
     return deadlineNs;
   }
 }

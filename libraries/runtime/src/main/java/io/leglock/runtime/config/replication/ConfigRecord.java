@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A config with its history, as processes log, send and store it.
  *
- * @param logGeneration identifies the Raft group of the {@link ConfigLog}. A recovery starts the
- *     next one.
+ * @param logGeneration identifies the Raft group of the config log. A recovery starts the next one.
  * @param initialLogNodes that group's first members, or none if {@code config} is not committed
  * @param history ends with the change that created {@code config}. It is empty if the config is not
  *     committed, or was stored in format 1.
@@ -37,6 +36,9 @@ public record ConfigRecord(
     ClusterConfig config,
     List<ConfigChange> history,
     PlacementTransition transition) {
+  /** The config log runs on the nodes of this shard, and moves with it. */
+  public static final int LOG_SHARD = 0;
+
   private static final int FORMAT_VERSION = 4;
 
   /** A frame between nodes and a node's HTTP response each hold 64 MiB, with the config. */
@@ -336,6 +338,6 @@ public record ConfigRecord(
   }
 
   private static List<Integer> listHostNodes(ClusterConfig config) {
-    return config.toTopology().shards().get(ConfigLog.HOST_SHARD).nodes();
+    return config.toTopology().shards().get(LOG_SHARD).nodes();
   }
 }

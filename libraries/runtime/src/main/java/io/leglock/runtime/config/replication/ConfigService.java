@@ -1,21 +1,16 @@
 package io.leglock.runtime.config.replication;
 
-import io.leglock.consensus.raft.RaftReplicaHost;
 import io.leglock.protocol.actor.Address;
-import io.leglock.protocol.cluster.ConfigRead;
 import io.leglock.protocol.message.ConfigMessage;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.runtime.http.NodeInfo;
-import io.leglock.storage.log.DurableLog;
 import io.leglock.transport.ActorHost;
-import java.time.InstantSource;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
 import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a process's {@link ConfigActor} on a thread of its own, so that parsing and storing a config
@@ -24,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class ConfigService {
   private static final int MAX_QUEUED_BYTES = 64 << 20;
   private static final int MESSAGE_OVERHEAD_BYTES = 4 << 10;
-  private static final int READ_BYTES = 256;
+  private static final int TASK_BYTES = 256;
 
   private final ActorHost socketHost;
   private final ActorHost actorHost;
@@ -32,7 +27,6 @@ public final class ConfigService {
   private final Random random;
   private final Metrics metrics;
   private final Semaphore queueBytes = new Semaphore(MAX_QUEUED_BYTES);
-  private volatile @Nullable ConfigActor startedActor;
 
   /**
    * Creates a service that does nothing until it is started.
@@ -58,46 +52,44 @@ public final class ConfigService {
     startActor(nowNs -> new ConfigActor(self, token, store, this::sendMessage, random, metrics));
   }
 
-  /** Starts the follower and the log of coordinator {@code node}, and returns its HTTP routes. */
-  public Map<String, NodeInfo.AdminHandler> startNode(int node, DurableLog log, NodeShards shards) {
-    ConfigActor actor =
-        startActor(
-            nowNs ->
-                ConfigActor.createForNode(
-                    Address.ofCoordinator(node, 0),
-                    store,
-                    shards,
-                    log,
-                    this::sendMessage,
-                    random,
-                    metrics,
-                    InstantSource.system(),
-                    nowNs));
-    return new ConfigRoutes(store, actor.getLog(), shards, actorHost).listHandlers();
+  /**
+   * Starts the actor of a coordinator node, with the server that {@code serverFactory} adds to it.
+   */
+  public <S extends ConfigServer> S startServer(
+      Address self, BiFunction<ConfigActor, Long, S> serverFactory) {
+    CompletableFuture<S> server = new CompletableFuture<>();
+    startActor(
+        nowNs -> {
+          ConfigActor actor = new ConfigActor(self, "", store, this::sendMessage, random, metrics);
+          server.complete(serverFactory.apply(actor, nowNs));
+          return actor;
+        });
+    return server.join();
   }
 
-  /** Returns the config log's replicas of a started node. Only the actor's thread may call them. */
-  public RaftReplicaHost getReplicaHost() {
-    return Objects.requireNonNull(startedActor, "the service has not started").getReplicaHost();
+  public ConfigStore getStore() {
+    return store;
   }
 
-  /** Passes a lane's {@code read} to the started actor. Any thread may call this. */
-  public void queueShardRead(ConfigRead read) {
-    ConfigActor actor = Objects.requireNonNull(startedActor, "the service has not started");
-    if (queueBytes.tryAcquire(READ_BYTES)) {
+  /** Returns the actor's thread. */
+  public Executor getExecutor() {
+    return actorHost;
+  }
+
+  /** Runs {@code task} on the actor's thread, or drops it if the queue is full. */
+  public void queueTask(Runnable task) {
+    if (queueBytes.tryAcquire(TASK_BYTES)) {
       actorHost.execute(
           () -> {
-            queueBytes.release(READ_BYTES);
-            actor.onShardRead(read, ActorHost.getNowNs());
+            queueBytes.release(TASK_BYTES);
+            task.run();
           });
     }
   }
 
-  private ConfigActor startActor(LongFunction<ConfigActor> factory) {
+  private void startActor(LongFunction<ConfigActor> factory) {
     ConfigActor actor = actorHost.start(factory);
-    startedActor = actor;
     socketHost.setConfigReceiver((sender, message) -> queueMessage(actor, sender, message));
-    return actor;
   }
 
   private void sendMessage(Address receiver, Message message) {

@@ -5,10 +5,8 @@ import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.market.MarketTable;
-import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
-import io.leglock.runtime.http.ProblemException;
 import io.leglock.transport.ActorHost;
 import java.util.List;
 import java.util.Map;
@@ -347,17 +345,9 @@ public final class ConfigStore implements PolicySource {
     return recoveryExpiryNs != 0;
   }
 
-  /**
-   * Throws unless {@code token} is an admin token, and this node has {@link RecoveryAccess}. A
-   * recovery needs this check, because a rollback withholds the lease.
-   */
-  public void requireCurrentAdmin(String token, long nowNs) {
-    if (nowNs >= recoveryExpiryNs) {
-      throw new ProblemException(ErrorCode.NO_QUORUM, findWaitReason().orElse(NO_LEASE_REASON));
-    }
-    if (!policy.isAdmin(token)) {
-      throw new ProblemException(ErrorCode.FORBIDDEN, "the token is not an admin token");
-    }
+  /** Returns whether this node knows the current admin tokens, which it can without a lease. */
+  public boolean hasRecoveryAccess(long nowNs) {
+    return nowNs < recoveryExpiryNs;
   }
 
   MarketStore getMarketStore() {

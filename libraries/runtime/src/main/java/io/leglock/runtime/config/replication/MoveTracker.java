@@ -66,7 +66,7 @@ final class MoveTracker {
             .distinct()
             .forEach(node -> context.pollNode(node, nowNs));
       }
-    } else if (hasDesiredMembers(ConfigLog.HOST_SHARD, log.votingNodes(), log.latestMembers())) {
+    } else if (hasDesiredMembers(ConfigRecord.LOG_SHARD, log.votingNodes(), log.latestMembers())) {
       store.finishMoves();
     }
   }

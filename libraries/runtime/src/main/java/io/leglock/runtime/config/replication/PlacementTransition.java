@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 
 /**
  * How the voters may differ from a revision's desired placement. Within one revision it changes
- * only once, to {@link #createFinished}; see {@link MoveTracker}.
+ * only once, to {@link #createFinished}.
  *
  * @param isFinished whether every shard and the config log have reached the placement
  * @param formerNodes the nodes that have lost a replica since the moves were last finished, and may

@@ -29,7 +29,7 @@ final class RecoveryAccess {
    */
   long computeExpiryNs(long leaseExpiryNs, long nowNs) {
     long polledNs = nowNs;
-    for (int node : context.listShardNodes(ConfigLog.HOST_SHARD)) {
+    for (int node : context.listShardNodes(ConfigRecord.LOG_SHARD)) {
       if (!context.isSelf(node)) {
         polledNs = Math.min(polledNs, polledNsByNode.getOrDefault(node, 0L));
       }

@@ -54,7 +54,7 @@ final class SilenceDetector {
     if (config.listSpares().isEmpty()) {
       return List.of();
     }
-    return context.listShardNodes(ConfigLog.HOST_SHARD).contains(self)
+    return context.listShardNodes(ConfigRecord.LOG_SHARD).contains(self)
         ? config.coordinators().stream()
             .filter(node -> !node.drained())
             .map(ProcessConfig::getIndex)

@@ -22,11 +22,11 @@ class ConfigLogMoveTest {
           return config.withPlacement(config.coordinators(), shards);
         });
     cluster.advanceTime(3_000);
-    assertThat(cluster.nodes[0].actor.getLog().isMoving()).isTrue();
+    assertThat(cluster.nodes[0].server.log.isMoving()).isTrue();
 
     cluster.sides[1] = 0;
     cluster.advanceTime(3_000);
 
-    assertThat(cluster.nodes).noneMatch(node -> node.actor.getLog().isMoving());
+    assertThat(cluster.nodes).noneMatch(node -> node.server.log.isMoving());
   }
 }

@@ -267,7 +267,7 @@ class ConfigReplicationTest {
     List<Object> answers = new ArrayList<>();
     for (Node node : cluster.nodes) {
       try {
-        answers.add(node.actor.getLog().listChanges(ADMIN_TOKEN));
+        answers.add(node.server.log.listChanges(ADMIN_TOKEN));
 
       } catch (RequestFailedException e) {
         assertThat(e.getCode()).isEqualTo(ErrorCode.NO_QUORUM);

@@ -13,6 +13,7 @@ import io.leglock.protocol.market.Manifest;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.NamedAccount;
 import io.leglock.protocol.market.TradingStatus;
+import io.leglock.runtime.ServerContext;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.ScheduleConfig;
@@ -100,7 +101,10 @@ class ConfigRollbackTest {
     cluster.advanceTime(3_000);
 
     assertThat(cluster.nodes[4].store.findRollbackReason()).isPresent();
-    assertThatThrownBy(() -> cluster.nodes[4].store.requireCurrentAdmin(ADMIN_TOKEN, cluster.nowNs))
+    assertThatThrownBy(
+            () ->
+                ServerContext.requireCurrentAdmin(
+                    cluster.nodes[4].store, ADMIN_TOKEN, cluster.nowNs))
         .isInstanceOf(ProblemException.class);
   }
 
@@ -118,7 +122,8 @@ class ConfigRollbackTest {
 
     for (Node node : cluster.nodes) {
       assertThat(node.hasLease()).isFalse();
-      assertThatCode(() -> node.store.requireCurrentAdmin(ADMIN_TOKEN, cluster.nowNs))
+      assertThatCode(
+              () -> ServerContext.requireCurrentAdmin(node.store, ADMIN_TOKEN, cluster.nowNs))
           .doesNotThrowAnyException();
     }
   }
@@ -146,7 +151,9 @@ class ConfigRollbackTest {
     cluster.sides[4] = 1;
     revokeAdminToken();
 
-    assertThatThrownBy(() -> cluster.nodes[4].store.requireCurrentAdmin(ADMIN_TOKEN, suspendedNs))
+    assertThatThrownBy(
+            () ->
+                ServerContext.requireCurrentAdmin(cluster.nodes[4].store, ADMIN_TOKEN, suspendedNs))
         .isInstanceOf(ProblemException.class);
   }
 
@@ -155,7 +162,7 @@ class ConfigRollbackTest {
     assertThat(cluster.nodes)
         .filteredOn(
             node ->
-                catchThrowable(() -> node.actor.getLog().createValidator(ADMIN_TOKEN))
+                catchThrowable(() -> node.server.log.createValidator(ADMIN_TOKEN))
                         instanceof NotConfigLeaderException e
                     && e.getMessage().contains("the node does not lead the config log"))
         .hasSize(cluster.nodes.length - 1);
@@ -263,7 +270,10 @@ class ConfigRollbackTest {
     }
 
     assertStopped("the log of shard");
-    assertThatCode(() -> cluster.nodes[4].store.requireCurrentAdmin(ADMIN_TOKEN, cluster.nowNs))
+    assertThatCode(
+            () ->
+                ServerContext.requireCurrentAdmin(
+                    cluster.nodes[4].store, ADMIN_TOKEN, cluster.nowNs))
         .doesNotThrowAnyException();
   }
 

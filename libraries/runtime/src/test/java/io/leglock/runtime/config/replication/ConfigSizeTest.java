@@ -50,7 +50,7 @@ class ConfigSizeTest {
     for (SimulatedConfigCluster.Node node : cluster.nodes) {
       ConfigRoutes routes =
           new ConfigRoutes(
-              node.store, node.actor.getLog(), node.shards, task -> new Thread(task).start());
+              node.store, node.server.log, node.shards, task -> new Thread(task).start());
       errors.add(
           catchThrowable(
               () ->

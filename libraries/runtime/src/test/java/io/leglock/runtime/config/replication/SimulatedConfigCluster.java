@@ -76,6 +76,7 @@ final class SimulatedConfigCluster {
   final class Node implements ConfigStore.Listener {
     final ConfigStore store;
     final ConfigActor actor;
+    final ConfigNode server;
     final SimulatedShards shards;
     private final MemoryLog log;
     private final MemoryLog shardLog;
@@ -92,19 +93,12 @@ final class SimulatedConfigCluster {
           self.role() == Address.Role.VENUE
               ? null
               : new SimulatedShards(SimulatedConfigCluster.this, self, store, shardLog, network);
-      actor =
-          self.role() == Address.Role.VENUE
-              ? new ConfigActor(self, "", store, network, random, new Metrics())
-              : ConfigActor.createForNode(
-                  self,
-                  store,
-                  shards,
-                  log,
-                  network,
-                  random,
-                  new Metrics(),
-                  () -> Instant.EPOCH.plusNanos(nowNs),
-                  nowNs);
+      actor = new ConfigActor(self, "", store, network, random, new Metrics());
+      server =
+          shards == null
+              ? null
+              : ConfigNode.addToActor(
+                  actor, shards, log, new Metrics(), () -> Instant.EPOCH.plusNanos(nowNs), nowNs);
     }
 
     private void receiveMessage(Address sender, Message message) {
@@ -241,7 +235,7 @@ final class SimulatedConfigCluster {
     for (Node node : nodes) {
       node.log.completeSync();
       node.shardLog.completeSync();
-      node.shards.poll(read -> node.actor.onShardRead(read, nowNs));
+      node.shards.poll(read -> node.server.onShardRead(read, nowNs));
       node.actor.poll(nowNs);
     }
     venue.actor.poll(nowNs);
@@ -266,7 +260,7 @@ final class SimulatedConfigCluster {
   CompletableFuture<ConfigChange> proposeChange(String token, UnaryOperator<ClusterConfig> change) {
     for (Node node : nodes) {
       try {
-        return node.actor.proposeChange(token, change.apply(node.store.getConfig()));
+        return node.server.proposeChange(token, change.apply(node.store.getConfig()));
       } catch (RequestFailedException e) {
         if (e.getCode() != ErrorCode.NO_QUORUM) {
           throw e;
