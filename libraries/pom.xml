@@ -13,6 +13,8 @@
   <modules>
     <module>client</module>
     <module>participant</module>
+    <module>config</module>
+    <module>http</module>
     <module>runtime</module>
     <module>venue-sdk</module>
   </modules>
@@ -24,8 +26,9 @@
         <configuration>
           <rules>
             <bannedDependencies>
-              <message>A module in libraries/ must not depend on a higher layer.</message>
+              <message>A module in libraries/ must not depend on Raft or on a higher layer.</message>
               <excludes>
+                <exclude>io.leglock.core:leglock-consensus</exclude>
                 <exclude>io.leglock.product:*</exclude>
                 <exclude>io.leglock.testing:*</exclude>
               </excludes>

@@ -13,6 +13,7 @@
 
   <modules>
     <module>coordinator</module>
+    <module>config-log</module>
     <module>gateway</module>
     <module>server</module>
     <module>operations</module>

@@ -7,48 +7,30 @@
     <version>${revision}</version>
   </parent>
   <artifactId>leglock-runtime</artifactId>
-  <description>What coordinator and venue processes share: config, data directory and monitoring</description>
+  <description>Hosts a server process: its start and exit, data directory, monitoring and warm-up</description>
 
   <dependencies>
     <dependency>
-      <groupId>io.leglock.core</groupId>
-      <artifactId>leglock-storage</artifactId>
+      <groupId>io.leglock</groupId>
+      <artifactId>leglock-config</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>io.leglock.core</groupId>
-      <artifactId>leglock-transport</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <!-- A venue loads neither optional module; ExampleVenueEndToEndTest runs without them. -->
     <dependency>
       <groupId>io.leglock</groupId>
-      <artifactId>leglock-client</artifactId>
+      <artifactId>leglock-http</artifactId>
       <version>${project.version}</version>
-      <optional>true</optional>
-    </dependency>
-    <dependency>
-      <groupId>io.leglock.core</groupId>
-      <artifactId>leglock-consensus</artifactId>
-      <version>${project.version}</version>
-      <optional>true</optional>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-codec-http</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.dataformat</groupId>
-      <artifactId>jackson-dataformat-yaml</artifactId>
     </dependency>
     <dependency>
       <groupId>io.prometheus</groupId>
       <artifactId>prometheus-metrics-exposition-textformats</artifactId>
       <version>1.10.0</version>
+    </dependency>
+    <dependency>
+      <groupId>io.leglock</groupId>
+      <artifactId>leglock-config</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -23,6 +23,11 @@
     </dependency>
     <dependency>
       <groupId>io.leglock.product</groupId>
+      <artifactId>leglock-config-log</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.leglock.product</groupId>
       <artifactId>leglock-gateway</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,7 +1,7 @@
 package io.leglock.runtime;
 
-import static io.leglock.runtime.TestConfigs.TEXT;
-import static io.leglock.runtime.TestConfigs.parseConfig;
+import static io.leglock.runtime.config.TestConfigs.TEXT;
+import static io.leglock.runtime.config.TestConfigs.parseConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -1,6 +1,11 @@
 package io.leglock.cli;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.leglock.gateway.monitor.ClosedVenue;
+import io.leglock.gateway.monitor.DelayReport;
+import io.leglock.gateway.monitor.Diagnosis;
+import io.leglock.gateway.monitor.LockReport;
+import io.leglock.gateway.monitor.StageReport;
 import io.leglock.operations.ClusterHealth;
 import io.leglock.operations.LocalCluster;
 import io.leglock.operations.Polling;
@@ -10,13 +15,8 @@ import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.runtime.config.ProcessConfig;
-import io.leglock.runtime.monitor.ClosedVenue;
-import io.leglock.runtime.monitor.DelayReport;
-import io.leglock.runtime.monitor.Diagnosis;
-import io.leglock.runtime.monitor.LockReport;
 import io.leglock.runtime.monitor.NodeStatus;
 import io.leglock.runtime.monitor.ProcessMonitor;
-import io.leglock.runtime.monitor.StageReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

@@ -5,7 +5,7 @@ import io.leglock.operations.ClusterException;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
-import io.leglock.runtime.http.ResumeRequest;
+import io.leglock.server.ResumeRequest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,8 +2,6 @@ package io.leglock.operations;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.protocol.group.NameFormat;
-import io.leglock.runtime.ClusterHttpClient;
-import io.leglock.runtime.HttpStatusException;
 import io.leglock.runtime.LedgerDigest;
 import io.leglock.runtime.RecoveryMarkers;
 import io.leglock.runtime.VenueRecoveryMarker;
@@ -14,8 +12,8 @@ import io.leglock.runtime.config.YamlFiles;
 import io.leglock.runtime.config.replication.PlacementTransition;
 import io.leglock.runtime.config.replication.RecordFile;
 import io.leglock.runtime.fault.FaultRequest;
-import io.leglock.runtime.http.ResumeRequest;
 import io.leglock.runtime.monitor.NodeStatus;
+import io.leglock.server.ResumeRequest;
 import io.leglock.storage.disk.FileLabel;
 import java.io.IOException;
 import java.net.InetSocketAddress;

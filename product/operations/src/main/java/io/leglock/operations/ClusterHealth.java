@@ -1,10 +1,10 @@
 package io.leglock.operations;
 
+import io.leglock.gateway.monitor.ClosedVenue;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.ShardConfig;
-import io.leglock.runtime.monitor.ClosedVenue;
 import io.leglock.runtime.monitor.NodeStatus;
 import io.leglock.runtime.monitor.ProcessMonitor;
 import java.util.ArrayList;

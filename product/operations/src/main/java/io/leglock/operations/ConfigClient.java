@@ -1,8 +1,8 @@
 package io.leglock.operations;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.leglock.configlog.ConfigRoutes;
 import io.leglock.protocol.market.TradingStatus;
-import io.leglock.runtime.HttpStatusException;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.FixedSettings;
@@ -11,7 +11,6 @@ import io.leglock.runtime.config.YamlFiles;
 import io.leglock.runtime.config.replication.ConfigChange;
 import io.leglock.runtime.config.replication.ConfigLease;
 import io.leglock.runtime.config.replication.ConfigRecord;
-import io.leglock.runtime.config.replication.ConfigRoutes;
 import io.leglock.runtime.config.replication.ConfigStore;
 import io.leglock.runtime.config.replication.ConfigVersion;
 import io.leglock.runtime.config.replication.RecordFile;

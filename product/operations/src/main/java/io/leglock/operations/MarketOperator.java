@@ -1,6 +1,7 @@
 package io.leglock.operations;
 
 import io.leglock.client.LeglockClient;
+import io.leglock.configlog.ConfigRoutes;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.Markets;
@@ -10,7 +11,6 @@ import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.FileLocks;
 import io.leglock.runtime.config.MarketChange;
 import io.leglock.runtime.config.ProcessConfig;
-import io.leglock.runtime.config.replication.ConfigRoutes;
 import io.leglock.server.ClusterClients;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package io.leglock.operations;
 
-import io.leglock.runtime.ClusterHttpClient;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;

@@ -1,6 +1,8 @@
 package io.leglock.server;
 
 import io.leglock.client.LeglockClient;
+import io.leglock.configlog.ConfigNodeService;
+import io.leglock.configlog.NodeShards;
 import io.leglock.consensus.ConsensusSettings;
 import io.leglock.coordinator.CoordinatorLane;
 import io.leglock.coordinator.ShardSettings;
@@ -19,10 +21,7 @@ import io.leglock.runtime.Server;
 import io.leglock.runtime.ServerContext;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ShardConfig;
-import io.leglock.runtime.config.replication.ConfigNodeService;
-import io.leglock.runtime.config.replication.NodeShards;
-import io.leglock.runtime.http.NodeInfo;
-import io.leglock.runtime.http.ResumeRequest;
+import io.leglock.runtime.monitor.NodeInfo;
 import io.leglock.runtime.warmup.IdleWarmUp;
 import io.leglock.server.warmup.FollowerWarmUp;
 import io.leglock.server.warmup.GatewayWarmUp;

@@ -17,7 +17,7 @@ import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.replication.ConfigStore;
 import io.leglock.runtime.http.HttpSettings;
-import io.leglock.runtime.http.NodeInfo;
+import io.leglock.runtime.monitor.NodeInfo;
 import io.leglock.runtime.warmup.IdleWarmUp;
 import io.leglock.runtime.warmup.SocketWarmUp;
 import io.leglock.server.warmup.GatewayWarmUp;

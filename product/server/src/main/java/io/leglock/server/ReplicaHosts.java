@@ -5,7 +5,6 @@ import io.leglock.consensus.Resumption;
 import io.leglock.consensus.raft.RaftReplicaHost;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.runtime.config.YamlFiles;
-import io.leglock.runtime.http.ResumeRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

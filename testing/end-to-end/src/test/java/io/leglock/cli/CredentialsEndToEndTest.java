@@ -3,13 +3,13 @@ package io.leglock.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leglock.operations.ClusterHttpClient;
 import io.leglock.operations.ClusterSpec;
 import io.leglock.operations.Host;
 import io.leglock.operations.HostBundles;
 import io.leglock.operations.HostList;
 import io.leglock.operations.LocalCluster;
 import io.leglock.operations.Provisioner;
-import io.leglock.runtime.ClusterHttpClient;
 import io.leglock.runtime.LedgerDigest;
 import io.leglock.runtime.LedgerDigestServer;
 import io.leglock.runtime.config.ClusterConfig;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.operations.LocalCluster;
 import io.leglock.operations.Polling;
-import io.leglock.runtime.http.ResumeRequest;
+import io.leglock.server.ResumeRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

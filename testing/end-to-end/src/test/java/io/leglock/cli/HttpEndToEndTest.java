@@ -3,7 +3,7 @@ package io.leglock.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.cli.CliCluster.Response;
-import io.leglock.runtime.config.replication.ConfigRoutes;
+import io.leglock.configlog.ConfigRoutes;
 import io.leglock.runtime.fault.FaultRequest;
 import java.nio.file.Path;
 import java.util.List;

@@ -3,10 +3,10 @@ package io.leglock.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.leglock.operations.ClusterHttpClient;
 import io.leglock.operations.HostBundles;
 import io.leglock.operations.Polling;
 import io.leglock.operations.PortAllocator;
-import io.leglock.runtime.ClusterHttpClient;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ProcessConfig;
 import java.io.IOException;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.client.LeglockClient;
 import io.leglock.operations.AdminClient;
+import io.leglock.operations.ClusterHttpClient;
 import io.leglock.operations.ClusterOperator;
 import io.leglock.operations.ClusterSpec;
 import io.leglock.operations.LocalCluster;
@@ -12,7 +13,6 @@ import io.leglock.operations.Polling;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
-import io.leglock.runtime.ClusterHttpClient;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.fault.FaultRequest;

@@ -3,11 +3,11 @@ package io.leglock.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.configlog.ConfigRoutes;
 import io.leglock.operations.HostBundles;
 import io.leglock.operations.LocalCluster;
 import io.leglock.runtime.RecoveryMarkers;
 import io.leglock.runtime.config.ClusterDirectory;
-import io.leglock.runtime.config.replication.ConfigRoutes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -43,10 +43,10 @@ public record SourcePatch(String className, String original, String replacement)
   }
 
   Path getSourceFile() {
-    String module = className.substring(0, className.indexOf('.')).replace("sdk", "venue-sdk");
     String file = "src/main/java/io/leglock/" + className.replace('.', '/') + ".java";
     return Stream.of("core", "libraries", "product")
-        .map(layer -> Path.of("../..", layer, module, file))
+        .flatMap(layer -> Stream.of(Path.of("../..", layer).toFile().listFiles()))
+        .map(module -> module.toPath().resolve(file))
         .filter(Files::exists)
         .findFirst()
         .orElseThrow(() -> new IllegalStateException(className + " has no source file"));

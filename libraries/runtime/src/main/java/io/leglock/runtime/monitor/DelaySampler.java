@@ -9,9 +9,9 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /** Samples how long a process's threads take to run a task, and its logs to sync. */
-final class DelaySampler {
+public final class DelaySampler {
   /** A prime, so that the samples do not follow a fault with a round period. */
-  static final long INTERVAL_NS = 193_000_000;
+  public static final long INTERVAL_NS = 193_000_000;
 
   private final Metrics metrics;
   private final LongSupplier clock;
@@ -21,18 +21,18 @@ final class DelaySampler {
 
   private long dueNs;
 
-  DelaySampler(Metrics metrics, LongSupplier clock) {
+  public DelaySampler(Metrics metrics, LongSupplier clock) {
     this.metrics = metrics;
     this.clock = clock;
     dueNs = clock.getAsLong();
   }
 
-  void addThread(String name, Executor thread) {
+  public void addThread(String name, Executor thread) {
     probes.add(new ThreadProbe(new ProbeDelay(metrics, ProbeDelay.Kind.THREAD, name), thread));
   }
 
   /** {@code syncDelayNs} returns a negative number while the log is idle. */
-  void addLog(String name, LongSupplier syncDelayNs) {
+  public void addLog(String name, LongSupplier syncDelayNs) {
     ProbeDelay delay = new ProbeDelay(metrics, ProbeDelay.Kind.DISK, name);
     probes.add(
         unused -> {
@@ -46,7 +46,7 @@ final class DelaySampler {
   /**
    * Call it every {@link #INTERVAL_NS}. A late call, as after a pause, is a delay of each thread.
    */
-  void takeSamples() {
+  public void takeSamples() {
     long startNs = dueNs;
     dueNs = clock.getAsLong() + INTERVAL_NS;
     probes.forEach(probe -> probe.accept(startNs));

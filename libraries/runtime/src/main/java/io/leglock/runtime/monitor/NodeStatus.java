@@ -58,7 +58,7 @@ public record NodeStatus(
   }
 
   /** Returns the process names of the venues for which {@code gaugeName} is positive. */
-  List<String> listVenues(String gaugeName) {
+  public List<String> listVenues(String gaugeName) {
     return metrics.stream()
         .filter(sample -> sample.name.equals(gaugeName) && sample.value > 0)
         .map(sample -> sample.labels.getOrDefault("venue", ""))

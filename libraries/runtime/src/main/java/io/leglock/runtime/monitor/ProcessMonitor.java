@@ -272,7 +272,7 @@ public final class ProcessMonitor implements AutoCloseable {
     return increases;
   }
 
-  synchronized void advanceWindow() {
+  public synchronized void advanceWindow() {
     countsBySecond.add(readCounts());
     if (countsBySecond.size() > WINDOW_SECONDS) {
       countsBySecond.removeFirst();

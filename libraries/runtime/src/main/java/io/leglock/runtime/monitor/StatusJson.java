@@ -7,13 +7,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /** Binds status records to JSON. Unknown fields are ignored, for the sake of rolling upgrades. */
-final class StatusJson {
+public final class StatusJson {
   private static final ObjectMapper MAPPER =
       new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   private StatusJson() {}
 
-  static byte[] encodeValue(Object value) {
+  public static byte[] encodeValue(Object value) {
     try {
       return MAPPER.writeValueAsBytes(value);
     } catch (JsonProcessingException e) {
@@ -21,7 +21,7 @@ final class StatusJson {
     }
   }
 
-  static NodeStatus decodeStatus(byte[] json) {
+  public static NodeStatus decodeStatus(byte[] json) {
     try {
       return MAPPER.readValue(json, NodeStatus.class);
     } catch (IOException e) {

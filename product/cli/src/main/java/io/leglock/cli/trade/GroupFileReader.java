@@ -8,7 +8,7 @@ import io.leglock.gateway.json.GroupJson;
 import io.leglock.gateway.json.GroupRequest;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.market.Markets;
-import io.leglock.runtime.JsonErrors;
+import io.leglock.runtime.config.JsonErrors;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;

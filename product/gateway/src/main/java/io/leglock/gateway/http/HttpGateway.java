@@ -2,15 +2,15 @@ package io.leglock.gateway.http;
 
 import io.leglock.client.LeglockClient;
 import io.leglock.gateway.LocalOutcomes;
+import io.leglock.gateway.monitor.ClusterMonitor;
 import io.leglock.gateway.stream.FeedHub;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.runtime.http.ApiResponse;
 import io.leglock.runtime.http.HttpServer;
 import io.leglock.runtime.http.HttpSettings;
-import io.leglock.runtime.http.MonitoringRoutes;
-import io.leglock.runtime.http.NodeInfo;
 import io.leglock.runtime.http.Route;
-import io.leglock.runtime.monitor.ClusterMonitor;
+import io.leglock.runtime.monitor.MonitoringRoutes;
+import io.leglock.runtime.monitor.NodeInfo;
 import io.leglock.runtime.tcp.TcpServer;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;

@@ -31,7 +31,7 @@ import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.Markets;
-import io.leglock.runtime.JsonErrors;
+import io.leglock.runtime.config.JsonErrors;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;

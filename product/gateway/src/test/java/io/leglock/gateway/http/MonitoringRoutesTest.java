@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.runtime.http.HttpServer;
 import io.leglock.runtime.http.HttpSettings;
-import io.leglock.runtime.http.MonitoringRoutes;
+import io.leglock.runtime.monitor.MonitoringRoutes;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

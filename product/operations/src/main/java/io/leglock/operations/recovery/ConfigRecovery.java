@@ -1,20 +1,20 @@
 package io.leglock.operations.recovery;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.leglock.configlog.ConfigRoutes;
 import io.leglock.operations.ClusterException;
+import io.leglock.operations.ClusterHttpClient;
 import io.leglock.operations.ConfigClient;
+import io.leglock.operations.HttpStatusException;
 import io.leglock.operations.Polling;
 import io.leglock.operations.recovery.ConfigMerge.Input;
 import io.leglock.protocol.market.MarketTable;
-import io.leglock.runtime.ClusterHttpClient;
-import io.leglock.runtime.HttpStatusException;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.MarketDirectory;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.replication.ConfigRecord;
 import io.leglock.runtime.config.replication.ConfigReport;
-import io.leglock.runtime.config.replication.ConfigRoutes;
 import io.leglock.runtime.config.replication.RecordFile;
 import io.leglock.runtime.config.replication.ReportedConfigVersion;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.leglock.operations.recovery;
 
 import io.leglock.operations.ClusterException;
-import io.leglock.runtime.ClusterHttpClient;
-import io.leglock.runtime.HttpStatusException;
+import io.leglock.operations.ClusterHttpClient;
+import io.leglock.operations.HttpStatusException;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;

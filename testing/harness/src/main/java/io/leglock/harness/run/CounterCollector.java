@@ -1,9 +1,9 @@
 package io.leglock.harness.run;
 
+import io.leglock.operations.ClusterHttpClient;
 import io.leglock.operations.LocalCluster;
 import io.leglock.operations.Polling;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.runtime.ClusterHttpClient;
 import io.leglock.runtime.monitor.PrometheusText;
 import java.io.IOException;
 import java.time.Duration;

@@ -3,9 +3,9 @@ package io.leglock.harness.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
+import io.leglock.operations.ClusterHttpClient;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.metrics.StageHistogram;
-import io.leglock.runtime.ClusterHttpClient;
 import io.leglock.runtime.monitor.PrometheusText;
 import java.util.List;
 import java.util.Map;

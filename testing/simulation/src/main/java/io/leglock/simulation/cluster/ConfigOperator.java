@@ -1,6 +1,7 @@
 package io.leglock.simulation.cluster;
 
 import io.leglock.client.RequestFailedException;
+import io.leglock.configlog.ConfigNode;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.NameFormat;
@@ -10,7 +11,6 @@ import io.leglock.runtime.config.ShardConfig;
 import io.leglock.runtime.config.TokenConfig;
 import io.leglock.runtime.config.YamlFiles;
 import io.leglock.runtime.config.replication.ConfigLease;
-import io.leglock.runtime.config.replication.ConfigNode;
 import io.leglock.runtime.config.replication.ConfigRecord;
 import io.leglock.runtime.config.replication.ConfigStore;
 import io.leglock.runtime.config.replication.ConfigVersion;

@@ -1,5 +1,7 @@
 package io.leglock.simulation.cluster;
 
+import io.leglock.configlog.ConfigNode;
+import io.leglock.configlog.NodeShards;
 import io.leglock.coordinator.CoordinatorLane;
 import io.leglock.coordinator.ShardSettings;
 import io.leglock.protocol.access.AccessPolicy;
@@ -12,8 +14,6 @@ import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.message.replica.ArchivePage;
 import io.leglock.runtime.config.replication.ConfigActor;
-import io.leglock.runtime.config.replication.ConfigNode;
-import io.leglock.runtime.config.replication.NodeShards;
 import io.leglock.simulation.runtime.DiskFiles;
 import io.leglock.simulation.runtime.EventLoop;
 import io.leglock.simulation.runtime.Scheduler;
