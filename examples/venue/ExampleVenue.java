@@ -61,20 +61,20 @@ public final class ExampleVenue implements Venue {
   public LockResult lock(VenueOrder order, long nowNs) {
     BookHold hold = new BookHold(new ArrayList<>());
     for (IndexedLeg indexed : order.legs()) {
-      AbortCode refusal = lockLeg(indexed.index(), indexed.leg(), hold);
+      Refusal refusal = lockLeg(indexed.index(), indexed.leg(), hold);
       if (refusal != null) {
         release(hold, nowNs);
-        return new Refusal(new AbortReason(refusal, indexed.index(), indexed.leg().venue()));
+        return refusal;
       }
     }
     return hold;
   }
 
   /** Adds the lots of {@code leg} to {@code hold} and returns null, or returns why it cannot. */
-  private AbortCode lockLeg(int legIndex, Leg leg, BookHold hold) {
+  private Refusal lockLeg(int legIndex, Leg leg, BookHold hold) {
     OrderBook book = findBook(leg);
     if (book == null) {
-      return AbortCode.VENUE_REFUSED;
+      return new Refusal(new AbortReason(AbortCode.VENUE_REFUSED, legIndex, leg.venue()));
     }
     List<OrderBook.Slice> slices = book.lockLots(leg.quantity(), leg.limitTicks());
     if (slices.isEmpty()) {
@@ -86,9 +86,13 @@ public final class ExampleVenue implements Venue {
               .mapToLong(OrderBook.Slice::lots)
               .sum();
       // On LIQUIDITY_LOCKED the SDK waits briefly for other locks to end, and calls again.
-      return book.countLots(leg.limitTicks()) - ownLots < leg.quantity()
-          ? AbortCode.NO_LIQUIDITY
-          : AbortCode.LIQUIDITY_LOCKED;
+      AbortCode code =
+          book.countLots(leg.limitTicks(), /* includesLocked= */ true) - ownLots < leg.quantity()
+              ? AbortCode.NO_LIQUIDITY
+              : AbortCode.LIQUIDITY_LOCKED;
+      return new Refusal(
+          new AbortReason(code, legIndex, leg.venue()),
+          book.countLots(leg.limitTicks(), /* includesLocked= */ false));
     }
     slices.forEach(slice -> hold.parts().add(new LockedPart(legIndex, book, slice, true)));
     return null;

@@ -48,11 +48,11 @@ final class OrderBook {
     return ordersByPrice.comparator().compare(priceTicks, limitTicks) <= 0;
   }
 
-  /** Returns the lots within {@code limitTicks}, locked or not. */
-  long countLots(long limitTicks) {
+  /** Returns the free lots within {@code limitTicks}, with the locked ones if asked. */
+  long countLots(long limitTicks, boolean includesLocked) {
     return ordersByPrice.headMap(limitTicks, true).values().stream()
         .flatMap(Deque::stream)
-        .mapToLong(order -> order.freeLots + order.lockedLots)
+        .mapToLong(order -> order.freeLots + (includesLocked ? order.lockedLots : 0))
         .sum();
   }
 

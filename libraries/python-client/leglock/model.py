@@ -36,7 +36,7 @@ def format_number(field: str, value: Number) -> str:
     return format(value, "f") if isinstance(value, Decimal) else str(value)
 
 
-def parse_optional_decimal(text: str | None) -> Decimal | None:
+def parse_optional_decimal(text: Number | None) -> Decimal | None:
     return None if text is None else Decimal(text)
 
 
@@ -61,6 +61,7 @@ class Group:
     legs: Sequence[Leg]
     trade_date: date | None = None
     max_net_cost: Number | None = None
+    tag: str = ""
 
     def to_json(self) -> Json:
         document: Json = {"account": self.account, "id": self.id, "legs": [leg.to_json() for leg in self.legs]}
@@ -68,6 +69,8 @@ class Group:
             document["tradeDate"] = self.trade_date.isoformat()
         if self.max_net_cost is not None:
             document["maxNetCost"] = format_number("max_net_cost", self.max_net_cost)
+        if self.tag:
+            document["tag"] = self.tag
         return document
 
 
@@ -103,7 +106,11 @@ class FilledLeg:
 
 @dataclass(frozen=True)
 class Outcome:
-    """A final result, whose status is COMMITTED or ABORTED."""
+    """A final result, whose status is COMMITTED or ABORTED.
+
+    `available_quantity` is what the leg at `reason_leg_index` could have locked, if its venue said. `quoted_net_cost`
+    is the cost that exceeded `max_net_cost`. `tag` is that of the submission which began the group.
+    """
 
     account: str
     id: str
@@ -116,6 +123,9 @@ class Outcome:
     reason_leg_index: int | None
     decided_at: datetime | None
     submitted_by: str | None
+    available_quantity: Decimal | None
+    quoted_net_cost: Decimal | None
+    tag: str
 
     @staticmethod
     def from_json(group: Json) -> "Outcome":
@@ -125,7 +135,9 @@ class Outcome:
             Status(group["status"]), tuple(FilledLeg.from_json(leg) for leg in group["legs"]),
             parse_optional_decimal(group.get("netCost")), group["reason"], group.get("reasonCode"),
             group.get("reasonLegIndex"),
-            datetime.fromisoformat(decided_at.replace("Z", "+00:00")) if decided_at else None, group.get("submittedBy"))
+            datetime.fromisoformat(decided_at.replace("Z", "+00:00")) if decided_at else None, group.get("submittedBy"),
+            parse_optional_decimal(group.get("availableQuantity")), parse_optional_decimal(group.get("quotedNetCost")),
+            group.get("tag", ""))
 
 
 @dataclass(frozen=True)

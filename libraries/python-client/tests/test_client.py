@@ -4,6 +4,7 @@ import json
 import socket
 import threading
 import unittest
+from dataclasses import replace
 from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import islice
@@ -71,6 +72,15 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(result.outcome.legs[0].position_change, Decimal("-0.3"))
         self.assertEqual([request | {"timeoutMs": 0} for request in self.requests], 4 * [GROUP.to_json() | {"timeoutMs": 0}])
         self.assertEqual(self.requests[0]["legs"][0]["limitPrice"], "0.00000001")
+
+    def test_sends_the_tag_and_reads_the_amounts_of_an_abort_exactly(self):
+        aborted = OUTCOME | {"status": "ABORTED", "availableQuantity": 0.1, "quotedNetCost": "-12.50", "tag": "first"}
+        url = self.start_gateway((200, "application/json", json.dumps(aborted)))
+        outcome = Client([url], "token").submit_group(replace(GROUP, tag="second"), 60).outcome
+
+        self.assertEqual(self.requests[0]["tag"], "second")
+        self.assertEqual((outcome.available_quantity, outcome.quoted_net_cost, outcome.tag),
+                         (Decimal("0.1"), Decimal("-12.50"), "first"))
 
     def test_reports_a_refusal_only_if_every_attempt_was_answered(self):
         unanswered_attempts = [DISCONNECT, create_problem(504, "UNKNOWN"), create_problem(500, "INTERNAL"),

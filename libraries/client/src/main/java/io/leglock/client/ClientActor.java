@@ -115,8 +115,15 @@ public final class ClientActor implements Actor {
 
   /** Starts {@code group} within {@code startTimeoutNs}, or waits for it if its ID is known. */
   public void submit(Group group, long startTimeoutNs, ResultCallback callback, long nowNs) {
+    submit(group, "", startTimeoutNs, callback, nowNs);
+  }
+
+  /** Submits {@code group} with {@code tag}, which is "" for none. */
+  public void submit(
+      Group group, String tag, long startTimeoutNs, ResultCallback callback, long nowNs) {
     startIfWithinLimit(
-        createSubmitRequest(group, Caller.SELF, OrderDetails.NONE, startTimeoutNs, callback, nowNs),
+        createSubmitRequest(
+            group, Caller.SELF, OrderDetails.ofTag(tag), startTimeoutNs, callback, nowNs),
         nowNs);
   }
 

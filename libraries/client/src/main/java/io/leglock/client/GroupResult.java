@@ -4,7 +4,6 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.Outcome;
-import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.StatusReply;
 import java.util.List;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     no order. The client's own retries are one submission, and a status read is none.
  * @param lookedUp whether the shard, with a quorum, found that the group of a refused or rejected
  *     submission had not begun. If not, an earlier submission of the ID may have traded.
- * @param orderDetails those with which FIX began the group, or {@link OrderDetails#NONE}
+ * @param orderDetails those of the submission that began the group, or {@link OrderDetails#NONE}
  */
 public record GroupResult(
     GroupId id,
@@ -47,9 +46,7 @@ public record GroupResult(
   }
 
   static GroupResult ofKnownGroup(Group group, @Nullable Outcome outcome, boolean replayed) {
-    Provenance provenance = outcome == null ? null : outcome.provenance();
-    OrderDetails details =
-        provenance == null ? OrderDetails.NONE : provenance.submitter().details();
+    OrderDetails details = outcome == null ? OrderDetails.NONE : outcome.getOrderDetails();
     return ofKnownGroup(group, outcome, replayed, details);
   }
 
@@ -82,6 +79,11 @@ public record GroupResult(
   /** Returns the ClOrdIDs with which FIX began the group, or none. */
   public List<String> clientOrderIds() {
     return orderDetails.clientOrderIds();
+  }
+
+  /** Returns the tag of the submission that began the group, or "" if it had none or none did. */
+  public String tag() {
+    return orderDetails.tag();
   }
 
   /** Returns whether this is a refusal that says nothing about earlier submissions of the ID. */

@@ -134,13 +134,30 @@ public final class LeglockClient implements AutoCloseable {
    * On the client's own thread it acts as {@link #trySubmit}.
    */
   public CompletableFuture<GroupResult> submit(Group group, Duration startTimeout) {
+    return submit(group, startTimeout, "");
+  }
+
+  /**
+   * Submits {@code group} with a tag, which comes back in its outcome. A known ID keeps the tag of
+   * the submission that began it.
+   *
+   * @param tag at most {@link OrderDetails#MAX_TAG_LENGTH} printable ASCII characters, or "" for
+   *     none
+   */
+  public CompletableFuture<GroupResult> submit(Group group, Duration startTimeout, String tag) {
     return submitGroup(
-        group, Caller.SELF, OrderDetails.NONE, ActorHost.getNowNs(), startTimeout, true);
+        group, Caller.SELF, OrderDetails.ofTag(tag), ActorHost.getNowNs(), startTimeout, true);
   }
 
   /** Never blocks: while {@code maxInFlight} requests are open, it refuses with OVERLOADED. */
   public CompletableFuture<GroupResult> trySubmit(Group group, Duration startTimeout) {
-    return trySubmitOnBehalfOf("", group, startTimeout);
+    return trySubmit(group, startTimeout, "");
+  }
+
+  /** Like {@link #submit(Group, Duration, String)}, but never blocks. */
+  public CompletableFuture<GroupResult> trySubmit(Group group, Duration startTimeout, String tag) {
+    return submitGroup(
+        group, Caller.SELF, OrderDetails.ofTag(tag), ActorHost.getNowNs(), startTimeout, false);
   }
 
   /**
@@ -169,7 +186,7 @@ public final class LeglockClient implements AutoCloseable {
     return trySubmitBefore(tokenName, group, OrderDetails.NONE, startDeadlineNs);
   }
 
-  /** For a FIX gateway. The cluster ignores {@code details} if {@code tokenName} is empty. */
+  /** Of {@code details}, the cluster keeps only the tag if {@code tokenName} is empty. */
   public CompletableFuture<GroupResult> trySubmitBefore(
       String tokenName, Group group, OrderDetails details, long startDeadlineNs) {
     return trySubmitBefore(Caller.ofName(tokenName), group, details, startDeadlineNs);

@@ -4,6 +4,7 @@ import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.InvalidGroupException;
+import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Submitter;
@@ -45,6 +46,7 @@ final class SubmitRequest extends SubmissionRequest {
   @Override
   int resolveShard(Topology topology) {
     topology.catalog().validateGroup(group);
+    OrderDetails.validateTag(submitter.details().tag());
     if (startTimeoutNs != replaceInvalidTimeout(startTimeoutNs)) {
       throw new InvalidGroupException(
           "startTimeout "

@@ -7,6 +7,7 @@ import io.leglock.protocol.group.FillLayout;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.VenueOrder;
 import io.leglock.protocol.message.commit.ReserveView;
+import io.leglock.protocol.message.commit.Vote;
 import java.util.List;
 
 /**
@@ -31,8 +32,19 @@ public interface Liquidity {
     }
   }
 
-  /** Nothing was locked. */
-  record Refusal(AbortReason reason) implements LockResult {}
+  /**
+   * Nothing was locked.
+   *
+   * @param availableLots with NO_LIQUIDITY or LIQUIDITY_LOCKED, the lots that the leg of {@code
+   *     reason} could have locked within its limit price, after the order's earlier legs. The
+   *     trader gets it as the available quantity, unless it is negative or covers the leg.
+   */
+  record Refusal(AbortReason reason, long availableLots) implements LockResult {
+    /** Creates a refusal that discloses no quantity. */
+    public Refusal(AbortReason reason) {
+      this(reason, Vote.UNKNOWN_LOTS);
+    }
+  }
 
   /** Locks resting orders for every leg of {@code order}, or for none. */
   LockResult lock(VenueOrder order, long nowNs);

@@ -28,7 +28,7 @@ class OrderDetailsTest {
           List.of(new Leg(0, 1, Side.BUY, 10, 10_025), new Leg(1, 2, Side.SELL, 20, 1)),
           BigDecimal.valueOf(1_000_000));
   private static final OrderDetails SECOND_LEG_UNPRICED =
-      new OrderDetails(List.of("buy-17", "sell-18"), 0b10);
+      new OrderDetails(List.of("buy-17", "sell-18"), 0b10, "tag");
 
   private final ScriptedShard script =
       new ScriptedShard(

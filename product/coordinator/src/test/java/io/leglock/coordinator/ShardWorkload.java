@@ -10,6 +10,7 @@ import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.group.Units;
@@ -49,6 +50,7 @@ final class ShardWorkload {
     LIMITS,
     CREDIT_LIMITS,
     NET_COST,
+    TAGS,
     RATE_LIMITS
   }
 
@@ -143,8 +145,10 @@ final class ShardWorkload {
             .withTradeDate(features.contains(Feature.TRADE_DATES) ? tradeDate : null)
             .withMaxNetCost(
                 features.contains(Feature.NET_COST) ? new BigDecimal("9000000.75") : null);
+    String tag = features.contains(Feature.TAGS) ? "strategy=basis;signal=" + nextRequestId : "";
     Submitter submitter =
-        new Submitter("desk-" + accountIndex, random.nextInt(Submitter.MAX_CALL_ID));
+        new Submitter(
+            "desk-" + accountIndex, random.nextInt(Submitter.MAX_CALL_ID), OrderDetails.ofTag(tag));
     return new Submit(++nextRequestId, group, startDeadlineNs, false, submitter);
   }
 

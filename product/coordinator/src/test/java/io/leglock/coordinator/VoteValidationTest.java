@@ -13,6 +13,7 @@ import io.leglock.protocol.message.client.SubmitReply;
 import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.commit.Vote;
+import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -60,6 +61,35 @@ class VoteValidationTest {
     script.receiveFrom(
         0, new Vote(0, 0, new AbortReason(AbortCode.VENUE_REFUSED, legIndex, venue), List.of()));
     assertThat(takeAbortReasons()).containsExactly(REFUSAL);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NO_LIQUIDITY, 0, 0, 0",
+    "LIQUIDITY_LOCKED, 0, 9, 9",
+    "NO_LIQUIDITY, 0, 10,",
+    "NO_LIQUIDITY, 0, -1,",
+    "NO_LIQUIDITY, 1, 5,",
+    "VENUE_REFUSED, 0, 5,"
+  })
+  void storesOnlyAnAvailableQuantityThatExplainsAShortageOfTheVotersLeg(
+      AbortCode code, int legIndex, long availableLots, BigDecimal expectedQuantity) {
+    beginGroup(ScriptedShard.createGroup(0, "a"));
+    AbortReason refusal = new AbortReason(code, legIndex, 0);
+    script.receiveFrom(
+        0, new Vote(0, 0, refusal, List.of(), 0, Vote.NO_LOCK_START, 0, availableLots));
+    assertThat(takeAbortReasons())
+        .containsExactly(new AbortReason(code, 0, 0, expectedQuantity, null));
+  }
+
+  @Test
+  void storesTheExactNetCostThatExceededTheLimit() {
+    beginGroup(ScriptedShard.createGroup(0, "a").withMaxNetCost(new BigDecimal("-2000")));
+    script.receiveFrom(
+        0, new Vote(0, 0, null, List.of(new Fill(0, 3, 10_001), new Fill(0, 7, 10_002))));
+    script.receiveFrom(1, new Vote(0, 0, null, List.of(new Fill(1, 20, 10_000))));
+    assertThat(takeAbortReasons())
+        .containsExactly(AbortReason.ofExceededNetLimit(new BigDecimal("-999.83")));
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,6 +70,7 @@ class BackupEndToEndTest {
         assertThat(cluster.runStatus()).containsIgnoringCase("kill switch");
         cluster.runCommand("kill-switch off");
         assertThat(submitJson(cluster, dated).toString()).contains("TRADE_DATE_DROPPED");
+        assertThat(saved.has("tag")).isTrue();
         assertThat(submitGroup(cluster, "saved", "100.25")).isEqualTo(saved);
         assertThat(submitGroup(cluster, "lost", "100.25").get("legs")).isEqualTo(lost.get("legs"));
         assertThat(submitGroup(cluster, "aborted", "1.00").toString()).contains("REASON_LOST");
@@ -129,7 +131,8 @@ class BackupEndToEndTest {
 
   private static JsonNode submitGroup(CliCluster cluster, String id, String buyLimit) {
     String body = HttpEndToEndTest.formatGroup(id, "A0007").replace("100.25", buyLimit);
-    return submitJson(cluster, body);
+    return submitJson(
+        cluster, body.replaceFirst("\\{", "{\"tag\": \"" + UUID.randomUUID() + "\", "));
   }
 
   private static JsonNode submitJson(CliCluster cluster, String body) {

@@ -103,7 +103,8 @@ class FixEndToEndTest extends TradingFixture {
               new Group(new GroupId(OWN_ACCOUNT, "abort"), List.of(BUY_LEG, UNFILLABLE_LEG)));
       Reply reused = trader.submitGroup(createGroup(OWN_ACCOUNT, "abort"));
 
-      assertThat(aborted.getText()).isEqualTo("ABORTED: NO_LIQUIDITY on leg 1 at V01");
+      assertThat(aborted.getText())
+          .isEqualTo("ABORTED: NO_LIQUIDITY on leg 1 at V01 with availableQuantity 0");
       assertThat(aborted.listReportFields(ExecType.FIELD)).containsExactly("4", "4");
       assertThat(reused.listReportFields(OrdRejReason.FIELD)).containsExactly("6", "6");
     }

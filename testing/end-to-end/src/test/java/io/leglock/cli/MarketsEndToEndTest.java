@@ -141,7 +141,7 @@ class MarketsEndToEndTest {
       assertThat(reply.listReportFields(LastMkt.FIELD)).containsOnly("CME", "ARCA");
       assertThat(reply.listReportFields(quickfix.field.Side.FIELD)).containsOnly("1", "5");
       assertThat(trader.sendUntilAdmitted(createFixList("fix-tight", "FUT", "1800")).getText())
-          .isEqualTo("ABORTED: NET_LIMIT_EXCEEDED");
+          .matches("ABORTED: NET_LIMIT_EXCEEDED with quotedNetCost \\d{4}\\.\\d+");
       assertThat(trader.sendUntilAdmitted(createFixList("fix-option", "OPT", "2200")).getText())
           .contains("SecurityType(167) is OPT (expected FUT)");
     }

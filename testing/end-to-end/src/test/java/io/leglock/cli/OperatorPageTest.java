@@ -77,6 +77,25 @@ class OperatorPageTest {
   }
 
   @Test
+  void showsATagAsTextAndTheAmountsOfAnAbort() {
+    responsesByPath.put(
+        "/v1/groups",
+        """
+        {"id": "a", "account": "A0007", "status": "ABORTED", "availableQuantity": 0.00000001,
+         "quotedNetCost": "-12.50", "tag": "<b>x</b> &amp;", "legs": []}
+        """);
+    try (HeadlessBrowser browser = new HeadlessBrowser()) {
+      openPage(browser);
+      browser.typeText("[name=account]", "A0007");
+      browser.typeText("[name=id]", "a\n");
+      browser.waitForText("#lookup-result", "ABORTED");
+
+      assertThat(readText(browser, "lookup-result"))
+          .contains("Available quantity 0.00000001", "Quoted net cost -12.50", "<b>x</b> &amp;");
+    }
+  }
+
+  @Test
   void numbersTheLegsAndKeepsLongValuesInTheirCard() throws IOException {
     String leg =
         """

@@ -2,6 +2,7 @@ package io.leglock.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.leglock.runtime.config.ClusterConfig;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -14,6 +15,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The example strategy, on the Python client and a TLS cluster. */
 class PythonClientEndToEndTest {
+  private static final String SINGLE_BASKETS = "--baskets=40 --max-group-baskets=1";
+
   @Test
   @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void strategyKeepsItsPositionsThroughItsCrashAndANodesCrash(@TempDir Path root)
@@ -23,11 +26,11 @@ class PythonClientEndToEndTest {
           "cluster up --tls --lock-ttl-ms 10000 --markets ../../examples/markets.yaml");
       Path database = root.resolve("positions.db");
 
-      Process first = startStrategy(cluster, database, "C0");
+      Process first = startStrategy(cluster, database, SINGLE_BASKETS, "C0");
       readCommits(first.inputReader(), 3);
       first.destroyForcibly().waitFor();
 
-      Process second = startStrategy(cluster, database, "C0", "C1");
+      Process second = startStrategy(cluster, database, SINGLE_BASKETS, "C0", "C1");
       try {
         readCommits(second.inputReader(), 2);
         cluster.killProcesses("C0");
@@ -39,19 +42,45 @@ class PythonClientEndToEndTest {
       }
       assertThat(cluster.runCommand("feed").lines().filter(line -> line.contains("COMMITTED")))
           .hasSize(40);
+
+      Process third = startStrategy(cluster, database, "--baskets=1040", "C1");
+      try {
+        // The first group is larger than the books, and the second has the size that they showed.
+        List<String> lines =
+            third
+                .inputReader()
+                .lines()
+                .dropWhile(line -> line.contains(" ABORTED ") && !line.contains("NO_LIQUIDITY"))
+                .limit(2)
+                .toList();
+        assertThat(lines.get(0)).contains(" baskets=1000 ABORTED NO_LIQUIDITY");
+        JsonNode aborted =
+            CliCluster.JSON.readTree(
+                cluster
+                    .tryCommand(
+                        "status --account index-arb/basis " + lines.get(0).split(" ", -1)[0])
+                    .stdout());
+        long legQuantity =
+            aborted.get("legs").get(aborted.get("reasonLegIndex").asInt()).get("quantity").asLong();
+        long expectedSize = 1_000 * aborted.get("availableQuantity").asLong() / legQuantity;
+        assertThat(lines.get(1))
+            .contains(" baskets=" + (expectedSize == 0 ? 1_000 : expectedSize) + " ");
+      } finally {
+        third.destroyForcibly();
+      }
     }
   }
 
-  private static Process startStrategy(CliCluster cluster, Path database, String... nodes)
-      throws IOException {
+  private static Process startStrategy(
+      CliCluster cluster, Path database, String options, String... nodes) throws IOException {
     ClusterConfig config = cluster.directory.readConfig();
     List<String> command =
         new ArrayList<>(
             List.of(
                 "../../examples/index_arbitrage.py",
-                "--baskets=40",
                 "--database=" + database,
                 "--ca-file=" + cluster.directory.root().resolve("ca.pem")));
+    command.addAll(List.of(options.split(" ")));
     for (String node : nodes) {
       command.add(config.getHttpUrl(config.getProcess(node)));
     }

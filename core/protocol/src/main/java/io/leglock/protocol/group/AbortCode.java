@@ -1,11 +1,7 @@
 package io.leglock.protocol.group;
 
-import io.leglock.protocol.codec.Decoder;
-import io.leglock.protocol.codec.Encodable;
-import io.leglock.protocol.codec.Encoder;
-
-/** Why a group aborted. */
-public enum AbortCode implements Encodable {
+/** Why a group aborted. {@link AbortReason} encodes the ordinal in five bits. */
+public enum AbortCode {
   /** The book had too little quantity within the limit, locked quantity included. */
   NO_LIQUIDITY,
   /** The quantity existed, but other groups had locked it. */
@@ -31,16 +27,5 @@ public enum AbortCode implements Encodable {
   /** The fills would have cost more than the group's {@code maxNetCost}. */
   NET_LIMIT_EXCEEDED,
   /** The outcome was rebuilt from the venues' ledgers, which have no reason. */
-  REASON_LOST;
-
-  private static final AbortCode[] VALUES = values();
-
-  @Override
-  public void encode(Encoder out) {
-    out.writeEnum(this);
-  }
-
-  public static AbortCode decode(Decoder in) {
-    return in.readEnum(VALUES);
-  }
+  REASON_LOST
 }

@@ -71,14 +71,21 @@ public record Catalog(int venueCount, int symbolCount, int accountCount, Manifes
       throw new InvalidGroupException(
           "id has " + text.length() + " characters: expected 1 to " + GroupId.MAX_LENGTH);
     }
+    requirePrintable("id", text);
+  }
+
+  static void requirePrintable(String field, CharSequence text) {
     for (int index = 0; index < text.length(); index++) {
-      char character = text.charAt(index);
-      if (character < ' ' || character > '~') {
+      if (!isPrintable(text.charAt(index))) {
         throw new InvalidGroupException(
-            "id has the character U+%04X at index %d: expected printable ASCII"
-                .formatted((int) character, index));
+            "%s has the character U+%04X at index %d: expected printable ASCII"
+                .formatted(field, (int) text.charAt(index), index));
       }
     }
+  }
+
+  static boolean isPrintable(int character) {
+    return character >= ' ' && character <= '~';
   }
 
   private void validateLeg(int venue, int symbol, long quantity, long limitTicks) {

@@ -69,6 +69,16 @@ public record Outcome(
         : provenance.submitter().tokenName();
   }
 
+  /** Returns the details of the submission that began the group. */
+  public OrderDetails getOrderDetails() {
+    return provenance == null ? OrderDetails.NONE : provenance.submitter().details();
+  }
+
+  /** Returns the tag of the submission that began the group, or "" if it had none. */
+  public String getTag() {
+    return getOrderDetails().tag();
+  }
+
   @Override
   public void encode(Encoder out) {
     if (provenance != null) {

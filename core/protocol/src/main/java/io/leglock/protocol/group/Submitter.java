@@ -4,6 +4,7 @@ import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.codec.MalformedDataException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The origin of a submission.
@@ -55,11 +56,13 @@ public record Submitter(String tokenName, int callId, OrderDetails details) impl
 
   @Override
   public void encode(Encoder out) {
-    writeFields(out, tokenName, callId, details);
+    writeFields(out, tokenName, callId, details.isEmpty() ? null : details);
   }
 
-  public static void writeFields(Encoder out, String tokenName, int callId, OrderDetails details) {
-    if (details.isEmpty()) {
+  /** {@code details} is null if they are empty. */
+  public static void writeFields(
+      Encoder out, String tokenName, int callId, @Nullable Encodable details) {
+    if (details == null) {
       out.writeString(tokenName).writeInt(callId);
     } else {
       out.writeString(tokenName).writeLong(callId | DETAILS_FLAG).write(details);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param labelHash the shard's index in the versions before {@link #FIRST_LABELLED_VERSION}
  */
 record GroupHeader(int version, int labelHash, long keyMultiplier, long syncedBytes) {
-  static final int VERSION = 5;
+  static final int VERSION = 6;
 
   /** Its records are a subset of the next version's, so the next sync only raises the number. */
   static final int FIRST_LABELLED_VERSION = 4;

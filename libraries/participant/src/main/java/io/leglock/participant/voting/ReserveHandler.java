@@ -92,7 +92,8 @@ public final class ReserveHandler {
     LockTable lockTable = context.lockTable();
     if (result instanceof Liquidity.Refusal refusal) {
       lockTable.addRejection(pending.shard(), reserve, nowNs);
-      return vote.set(reserve.shard(), reserve.sequence(), refusal.reason(), backlog.getDelayMs());
+      return vote.set(reserve.shard(), reserve.sequence(), refusal.reason(), backlog.getDelayMs())
+          .setAvailableLots(refusal.availableLots());
     }
     Liquidity.Hold hold = (Liquidity.Hold) result;
     hold.writeFills(fills.clear());

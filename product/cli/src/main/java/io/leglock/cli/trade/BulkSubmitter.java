@@ -6,7 +6,6 @@ import io.leglock.client.LeglockClient;
 import io.leglock.gateway.json.GroupRequest;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
-import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.message.client.ErrorCode;
 import java.io.IOException;
@@ -74,7 +73,7 @@ final class BulkSubmitter {
       for (; !stopped && sentCount < groupCount && inFlight.size() < (int) window; sentCount++) {
         GroupRequest request = spool.readNextGroup();
         long deadlineNs = System.nanoTime() + Objects.requireNonNull(request.timeout()).toNanos();
-        inFlight.add(submitUntilDeadline(request.group(), deadlineNs, false));
+        inFlight.add(submitUntilDeadline(request, deadlineNs, false));
       }
       if (!inFlight.element().isDone()) {
         printer.flushOutput();
@@ -113,9 +112,9 @@ final class BulkSubmitter {
   }
 
   private CompletableFuture<Submission> submitUntilDeadline(
-      Group group, long deadlineNs, boolean wasRefused) {
+      GroupRequest request, long deadlineNs, boolean wasRefused) {
     return client
-        .trySubmitBefore("", group, deadlineNs)
+        .trySubmitBefore("", request.group(), request.toOrderDetails(), deadlineNs)
         .thenCompose(
             result -> {
               boolean isTransient =
@@ -125,7 +124,7 @@ final class BulkSubmitter {
                   CompletableFuture.completedFuture(new Submission(result, wasRefused));
               return isTransient && deadlineNs - System.nanoTime() > 2 * RETRY_DELAY.toNanos()
                   ? finished.thenComposeAsync(
-                      unused -> submitUntilDeadline(group, deadlineNs, true), retryExecutor)
+                      unused -> submitUntilDeadline(request, deadlineNs, true), retryExecutor)
                   : finished;
             });
   }

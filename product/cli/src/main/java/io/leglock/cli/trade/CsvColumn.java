@@ -23,6 +23,7 @@ enum CsvColumn {
   ORDER_TYPE("orderType", Kind.OPTIONAL, "ordertype|ordtype", "LIMIT|LMT"),
   TIME_IN_FORCE("timeInForce", Kind.OPTIONAL, "timeinforce|tif", "FOK"),
   MAX_NET_COST("maxNetCost", Kind.OPTIONAL, "maxnetcost"),
+  TAG("tag", Kind.OPTIONAL, "tag"),
   CURRENCY(InstrumentField.CURRENCY, "currency|ccy"),
   MULTIPLIER(InstrumentField.MULTIPLIER, "(contract)?multiplier"),
   SECURITY_TYPE(InstrumentField.SECURITY_TYPE, "securitytype|sectype"),
@@ -139,10 +140,15 @@ enum CsvColumn {
   /** Throws if {@code name} is a column that is known to change an order. */
   static void requireIgnorable(String name) {
     CsvColumn column = findColumn(normalizeName(name));
-    if (column != UNKNOWN && column != IGNORED) {
+    if (column != UNKNOWN && column != IGNORED && column != TAG) {
       throw new InvalidGroupException(
           "column \"%.80s\" can change an order, so it cannot be ignored".formatted(name));
     }
+  }
+
+  /** Returns whether a cell may hold any text, which then hides a mistake in the row. */
+  boolean acceptsAnyText() {
+    return kind == Kind.UNREAD || this == TAG;
   }
 
   /** Returns why the row of {@code leg} may not have {@code value} in this column, or null. */

@@ -6,6 +6,7 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.Markets;
 import java.io.IOException;
@@ -45,7 +46,8 @@ final class CsvGroupReader {
       Leg leg,
       long timeoutMs,
       long legCount,
-      @Nullable BigDecimal maxNetCost) {}
+      @Nullable BigDecimal maxNetCost,
+      String tag) {}
 
   private final IdTable finishedIds = new IdTable();
   private final List<LegRow> groupRows = new ArrayList<>();
@@ -117,7 +119,7 @@ final class CsvGroupReader {
     if (CsvRows.isFormulaError(firstCell) && (hasLeg || CsvHeader.resemblesLeg(cells))) {
       return false;
     }
-    if ((hasLeg && header.columns().get(0).kind == CsvColumn.Kind.UNREAD)
+    if ((hasLeg && header.columns().get(0).acceptsAnyText())
         || String.join("", cells).lines().count() > 1) {
       throw new InvalidGroupException(
           "line %d: \"%.80s\" may start a comment or a value: delete the row or the comment marker"
@@ -163,8 +165,8 @@ final class CsvGroupReader {
           parseOptionalCell(cells, CsvColumn.LEG_COUNT, Group.MAX_LEG_COUNT),
           maxNetCost.isEmpty()
               ? null
-              : Decimals.normalize(
-                  "maxNetCost", TextFields.parseDecimal("maxNetCost", maxNetCost)));
+              : Decimals.normalize("maxNetCost", TextFields.parseDecimal("maxNetCost", maxNetCost)),
+          OrderDetails.validateTag(header.getCell(cells, CsvColumn.TAG)));
     } catch (InvalidGroupException e) {
       throw GroupFileReader.addLineNumber(lineNumber, e);
     }
@@ -231,7 +233,8 @@ final class CsvGroupReader {
           new GroupRequest(
               new Group(first.id(), legs, findMaxNetCost()),
               timeoutMs == 0 ? null : Duration.ofMillis(timeoutMs),
-              null));
+              null,
+              findTag()));
       groupRows.clear();
     } catch (InvalidGroupException e) {
       throw GroupFileReader.addLineNumber(first.lineNumber(), e);
@@ -250,6 +253,16 @@ final class CsvGroupReader {
               + " in one group");
     }
     return values.isEmpty() ? null : values.get(0);
+  }
+
+  private String findTag() {
+    List<String> tags =
+        groupRows.stream().map(LegRow::tag).filter(tag -> !tag.isEmpty()).distinct().toList();
+    if (tags.size() > 1) {
+      throw new InvalidGroupException(
+          "tag is both \"%s\" and \"%s\" in one group".formatted(tags.get(0), tags.get(1)));
+    }
+    return tags.isEmpty() ? "" : tags.get(0);
   }
 
   private long findCommonValue(String field, ToLongFunction<LegRow> getter) {

@@ -75,7 +75,8 @@ final class GroupSpool implements AutoCloseable {
     encoder
         .clear()
         .write(group)
-        .writeLong(Objects.requireNonNullElse(request.timeout(), defaultTimeout).toMillis());
+        .writeLong(Objects.requireNonNullElse(request.timeout(), defaultTimeout).toMillis())
+        .writeString(request.tag());
     try {
       out.writeShort(encoder.getLength());
       out.write(encoder.getBuffer(), 0, encoder.getLength());
@@ -117,7 +118,8 @@ final class GroupSpool implements AutoCloseable {
       in = new DataInputStream(new BufferedInputStream(Channels.newInputStream(file.position(0))));
     }
     Decoder decoder = new Decoder(in.readNBytes(in.readUnsignedShort()));
-    return new GroupRequest(Group.decode(decoder), Duration.ofMillis(decoder.readLong()), null);
+    return new GroupRequest(
+        Group.decode(decoder), Duration.ofMillis(decoder.readLong()), null, decoder.readString());
   }
 
   @Override

@@ -72,16 +72,16 @@ final class SplitNumbers {
       boolean isQuantityAndPrice =
           column == CsvColumn.QUANTITY
               && nextColumn == CsvColumn.LIMIT_PRICE
-              && !isUnread(columns, index + 2);
+              && !acceptsAnyText(columns, index + 2);
       String decimals = grouped.group(1);
       return decimals == null || (decimals.length() <= scale && !isQuantityAndPrice);
     }
     // The group's row count confirms a legCount.
     return DECIMAL_COMMA.matcher(joinedCells).matches()
         && (nextColumn != CsvColumn.LEG_COUNT || column == CsvColumn.LIMIT_PRICE)
-        && (isUnread(columns, index + 1)
+        && (acceptsAnyText(columns, index + 1)
             || row.get(index + 1).length() <= scale
-            || (isUnread(columns, index + 2)
+            || (acceptsAnyText(columns, index + 2)
                 && nextColumn == CsvColumn.LIMIT_PRICE
                 && row.get(index + 1).startsWith("0")));
   }
@@ -106,7 +106,7 @@ final class SplitNumbers {
     return true;
   }
 
-  private static boolean isUnread(List<CsvColumn> columns, int index) {
-    return index < columns.size() && columns.get(index).kind == Kind.UNREAD;
+  private static boolean acceptsAnyText(List<CsvColumn> columns, int index) {
+    return index < columns.size() && columns.get(index).acceptsAnyText();
   }
 }

@@ -59,6 +59,12 @@ public final class SubmitCommand implements Callable<Integer> {
   private @Nullable String maxNetCost;
 
   @Option(
+      names = "--tag",
+      paramLabel = "TEXT",
+      description = "Your own text, which comes back in the outcome, without FILE.")
+  private String tag = "";
+
+  @Option(
       names = "--timeout-ms",
       paramLabel = "MS",
       description = "The start timeout of a group without timeoutMs (default: ${DEFAULT-VALUE}).")
@@ -112,12 +118,13 @@ public final class SubmitCommand implements Callable<Integer> {
     if (file == null && id != null && account != null) {
       Group group =
           TextFields.parseArguments(markets.createId(account, id), legs, maxNetCost, markets);
-      spool.addGroup(new GroupRequest(group, null, null));
+      spool.addGroup(new GroupRequest(group, null, null, tag));
     } else if (file != null
         && id == null
         && account == null
         && legs.isEmpty()
-        && maxNetCost == null) {
+        && maxNetCost == null
+        && tag.isEmpty()) {
       try (InputStream in =
           file.toString().equals("-") ? System.in : new FileInputStream(file.toFile())) {
         boolean isCsv = GroupFileReader.readGroups(in, ignoredColumns, markets, spool::addGroup);

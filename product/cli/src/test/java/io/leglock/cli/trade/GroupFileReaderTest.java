@@ -117,6 +117,13 @@ class GroupFileReaderTest {
         Arguments.of(
             CSV + "# a,\"b\n" + ROWS + "# c\"\n", "line 4: cell 2 may contain another row"),
         Arguments.of(CSV + "# a,\"b\n# c\"\n", "line 4: \"# a\" may start a comment"),
+        Arguments.of("tag," + HEADER + ROWS.replace("g1", "#1,g1"), "may start a comment"),
+        Arguments.of(addColumns("tag", "café"), "line 2: tag has the character U+00E9"),
+        Arguments.of(
+            addColumns("tag", "a").replace("99.75,a", "99.75,b"), "tag is both \"a\" and \"b\""),
+        Arguments.of(addColumns("tag", "").replace("99.75,", "99,755"), "limitPrice is \"99,755\""),
+        Arguments.of(
+            addColumns("tag", "").replace("99.75,", "99,7500"), "limitPrice is \"99,7500\""),
         Arguments.of(JSON + JSON.replace("]}", ""), "line 7: Unexpected end-of-input"),
         Arguments.of(JSON + JSON.replace("SELL", "SHORT"), "line 4: legs[1].side"));
   }
@@ -137,6 +144,8 @@ class GroupFileReaderTest {
     assertThat(readGroups(file, "deskname", "last price")).isEqualTo(readGroups(CSV));
     assertThatThrownBy(() -> readGroups(file, "Desk Name"))
         .hasMessageContaining("\"Last Price\" is");
+    assertThat(readGroups(addColumns("Tag", "café").getBytes(StandardCharsets.UTF_8), "Tag"))
+        .isEqualTo(readGroups(CSV));
   }
 
   @ParameterizedTest

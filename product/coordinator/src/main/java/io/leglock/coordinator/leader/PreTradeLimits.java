@@ -5,6 +5,7 @@ import io.leglock.protocol.access.AccountLimits;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.AbortCode;
+import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.FillLayout;
 import io.leglock.protocol.group.GroupView;
 import io.leglock.protocol.group.InvalidGroupException;
@@ -98,12 +99,12 @@ final class PreTradeLimits {
    * Checks what would really execute. The limit of a sell or of a net-priced leg does not bound
    * that. {@code fills} holds a {@link FillLayout} for each.
    */
-  @Nullable AbortCode checkFills(GroupView group, Encoder fills) {
+  @Nullable AbortReason checkFills(GroupView group, Encoder fills) {
     Markets markets = lane.getPolicy().markets();
     AccountLimits limits = lane.getLimits(group.getAccount());
     if (!limits.maxNotionalByCurrency().isEmpty()
         && checkNotional(group, fills, markets, limits) != null) {
-      return AbortCode.LIMIT_EXCEEDED;
+      return AbortReason.of(AbortCode.LIMIT_EXCEEDED);
     }
     if (!group.hasMaxNetCost()) {
       return null;
@@ -113,26 +114,35 @@ final class PreTradeLimits {
       long ticks = FillLayout.getPriceTicks(fills.getBuffer(), offset);
       if (group.isNetPriced(legIndex)
           && isOutsideCollar(ticks, markets.getInstrument(group, legIndex), limits)) {
-        return AbortCode.LIMIT_EXCEEDED;
+        return AbortReason.of(AbortCode.LIMIT_EXCEEDED);
       }
     }
-    return exceedsNetCost(group, fills, markets) ? AbortCode.NET_LIMIT_EXCEEDED : null;
+    return checkNetCost(group, fills, markets);
   }
 
-  private boolean exceedsNetCost(GroupView group, Encoder fills, Markets markets) {
+  private @Nullable AbortReason checkNetCost(GroupView group, Encoder fills, Markets markets) {
     sum.clear();
     do {
       sum.addProduct(-group.getUnscaledNetCost(), UNIT_BY_SCALE[group.getNetCostScale()]);
-      for (int offset = 0; offset < fills.getLength(); offset += FillLayout.BYTES) {
-        int legIndex = FillLayout.getLegIndex(fills.getBuffer(), offset);
-        long lots = FillLayout.getQuantity(fills.getBuffer(), offset);
-        sum.addValue(
-            group.getSide(legIndex) == Side.BUY ? lots : -lots,
-            FillLayout.getPriceTicks(fills.getBuffer(), offset),
-            markets.getInstrument(group, legIndex).contract().units());
-      }
+      addNetCost(group, fills, markets);
     } while (sum.needsExactPass());
-    return sum.isPositive();
+    if (!sum.isPositive()) {
+      return null;
+    }
+    sum.startExactPass();
+    addNetCost(group, fills, markets);
+    return AbortReason.ofExceededNetLimit(sum.getExactSum());
+  }
+
+  private void addNetCost(GroupView group, Encoder fills, Markets markets) {
+    for (int offset = 0; offset < fills.getLength(); offset += FillLayout.BYTES) {
+      int legIndex = FillLayout.getLegIndex(fills.getBuffer(), offset);
+      long lots = FillLayout.getQuantity(fills.getBuffer(), offset);
+      sum.addValue(
+          group.getSide(legIndex) == Side.BUY ? lots : -lots,
+          FillLayout.getPriceTicks(fills.getBuffer(), offset),
+          markets.getInstrument(group, legIndex).contract().units());
+    }
   }
 
   private @Nullable Refusal checkLeg(

@@ -14,6 +14,7 @@ import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.FillLayout;
 import io.leglock.protocol.group.GroupView;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.market.Instrument;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.commit.InstructionView;
 import io.leglock.protocol.message.commit.VoteView;
@@ -85,7 +86,7 @@ final class Voting {
       return;
     }
     if (refusal != null) {
-      abortIfUndecided(group, sanitizeRefusal(group, participant, refusal));
+      abortIfUndecided(group, toAbortReason(group, participant, refusal, vote.getAvailableLots()));
       return;
     }
     group.leaseDeadlineNs =
@@ -99,17 +100,31 @@ final class Voting {
   }
 
   /** Readers look up the leg and the venue of a reason, so it may name only the voter's. */
-  private static AbortReason sanitizeRefusal(
-      LeaderGroupState group, int participant, AbortReason refusal) {
+  private AbortReason toAbortReason(
+      LeaderGroupState group, int participant, AbortReason refusal, long availableLots) {
     int venue = group.getVenue(participant);
     boolean namesOwnLeg =
         refusal.venue() == venue
             && refusal.legIndex() >= 0
             && refusal.legIndex() < group.getTerms().getLegCount()
             && group.getTerms().getVenue(refusal.legIndex()) == venue;
-    return namesOwnLeg || refusal.equals(AbortReason.of(refusal.code()))
+    if (namesOwnLeg) {
+      return addAvailableQuantity(group.getTerms(), refusal, availableLots);
+    }
+    return refusal.equals(AbortReason.of(refusal.code()))
         ? refusal
         : group.createAbortReason(refusal.code(), participant);
+  }
+
+  /** The quantity is logged as a decimal, so that a reader needs no markets. */
+  private AbortReason addAvailableQuantity(GroupView terms, AbortReason refusal, long lots) {
+    boolean isShortage =
+        refusal.code() == AbortCode.NO_LIQUIDITY || refusal.code() == AbortCode.LIQUIDITY_LOCKED;
+    if (!isShortage || lots < 0 || lots >= terms.getQuantity(refusal.legIndex())) {
+      return refusal;
+    }
+    Instrument instrument = lane.getPolicy().markets().getInstrument(terms, refusal.legIndex());
+    return refusal.withAvailableQuantity(instrument.contract().units().toQuantity(lots));
   }
 
   private void onYesVote(LeaderGroupState group, int participant, VoteView vote) {
@@ -151,12 +166,12 @@ final class Voting {
   }
 
   private void decideCommit(LeaderGroupState group, GroupView terms) {
-    AbortCode exceededLimit =
+    AbortReason exceededLimit =
         limits.limitsFills(terms)
             ? limits.checkFills(terms, fillCollector.decodeFills(group))
             : null;
     if (exceededLimit != null) {
-      abortIfUndecided(group, AbortReason.of(exceededLimit));
+      abortIfUndecided(group, exceededLimit);
       return;
     }
     if (!credit.tryChargeFills(group, fillCollector)) {

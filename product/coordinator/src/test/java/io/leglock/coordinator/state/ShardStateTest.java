@@ -11,6 +11,7 @@ import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Side;
@@ -26,7 +27,7 @@ import org.junit.jupiter.api.Test;
 
 class ShardStateTest {
   private static final long TIME_MS = 1_800_000_000_000L;
-  private static final Submitter SUBMITTER = new Submitter("desk", 7);
+  private static final Submitter SUBMITTER = new Submitter("desk", 7, OrderDetails.ofTag("tag"));
   private static final Encoded<Outcome> FILLS =
       Encoded.of(Outcome.ofCommit(List.of(new Fill(0, 1, 1), new Fill(1, 1, 1))));
 

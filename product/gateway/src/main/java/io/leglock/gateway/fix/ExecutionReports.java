@@ -21,6 +21,7 @@ import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.Account;
 import quickfix.field.AvgPx;
+import quickfix.field.ClOrdLinkID;
 import quickfix.field.CumQty;
 import quickfix.field.ExecID;
 import quickfix.field.ExecType;
@@ -60,7 +61,7 @@ final class ExecutionReports {
       Leg leg = group.legs().get(legIndex);
       if (outcome.abortReason() != null) {
         OutgoingMessage report = createLegReport(group, outcome, legIndex, 0, markets);
-        report.addString(Text.FIELD, markets.formatReason(outcome.abortReason()));
+        report.addString(Text.FIELD, ReplyTexts.describeReason(outcome.abortReason(), markets));
         addState(report, ExecType.CANCELED, OrdStatus.CANCELED, BigDecimal.ZERO, FillTotal.ZERO);
         addReferences.accept(report, legIndex);
         reports.add(report);
@@ -106,6 +107,9 @@ final class ExecutionReports {
     report.addString(OrderID.FIELD, orderId);
     report.addString(ExecID.FIELD, orderId + ":" + fillNumber);
     report.addString(Account.FIELD, account);
+    if (!outcome.getTag().isEmpty()) {
+      report.addString(ClOrdLinkID.FIELD, outcome.getTag());
+    }
     return report;
   }
 

@@ -98,9 +98,13 @@ final class FixFields {
   }
 
   String readText(int tag) {
+    return readText(tag, MAX_VALUE_LENGTH);
+  }
+
+  String readText(int tag, int maxLength) {
     String text = findValue(tag).orElse("");
-    if (text.isEmpty() || text.length() > MAX_VALUE_LENGTH) {
-      throw createError(tag, "1 to " + MAX_VALUE_LENGTH + " characters");
+    if (text.isEmpty() || text.length() > maxLength) {
+      throw createError(tag, "1 to " + maxLength + " characters");
     }
     consumedTags.add(tag);
     return text;

@@ -136,7 +136,7 @@ final class ListService {
       return answerFailure(list, terms, /* isValid= */ false, failure, eventLoop);
     }
     OrderTerms terms = parsed.createTerms(group, this::getMarkets);
-    OrderDetails details = new OrderDetails(list.clientOrderIds(), parsed.computeUnpricedLegMask());
+    OrderDetails details = parsed.createDetails(list.clientOrderIds());
     Instant expiryTime = Collections.min(originTimes).plus(settings.maxListAge());
     GroupResult clockError = findClockError(id, Collections.max(originTimes));
     if (clockError != null) {

@@ -5,6 +5,7 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.InstrumentField;
@@ -45,6 +46,7 @@ abstract sealed class OrderMessage permits OrderList, MultilegOrder {
   private final FixFields header;
   private final Message message;
   private final Supplier<String> defaultAccount;
+  private String groupTag = "";
 
   OrderMessage(
       Message message,
@@ -115,6 +117,9 @@ abstract sealed class OrderMessage permits OrderList, MultilegOrder {
       }
     }
     BigDecimal maxNetCost = readMaxNetCost();
+    if (!tags.isIgnored(OrderTags.GROUP_TAG_FIELD)) {
+      readGroupTag();
+    }
     List<Leg> result = new ArrayList<>(legs.size());
     for (FixFields fields : legs) {
       try {
@@ -129,6 +134,11 @@ abstract sealed class OrderMessage permits OrderList, MultilegOrder {
     tags.rejectUnconsumedTags(header);
     tags.rejectUnconsumedTags(body);
     return group;
+  }
+
+  /** Returns what {@link #readGroup} has read beside the group. */
+  final OrderDetails createDetails(List<String> clientOrderIds) {
+    return new OrderDetails(clientOrderIds, computeUnpricedLegMask(), groupTag);
   }
 
   /** Returns the terms of this message, which was read as {@code group}. */
@@ -164,21 +174,36 @@ abstract sealed class OrderMessage permits OrderList, MultilegOrder {
   }
 
   /** The parser adds a user-defined tag to the entry of whichever repeating group precedes it. */
-  private @Nullable BigDecimal readMaxNetCost() {
-    int tag = OrderTags.MAX_NET_COST_FIELD;
+  private List<FixFields> listEntriesWithTag(int tag) {
     List<FixFields> entries = new ArrayList<>();
     body.visitTree(entries::add);
     legs.forEach(leg -> leg.visitTree(entries::add));
+    entries.removeIf(entry -> !entry.hasTag(tag));
+    return entries;
+  }
+
+  private @Nullable BigDecimal readMaxNetCost() {
+    int tag = OrderTags.MAX_NET_COST_FIELD;
     BigDecimal maxNetCost = null;
-    for (FixFields entry : entries) {
-      if (entry.hasTag(tag)) {
-        if (maxNetCost != null && maxNetCost.compareTo(entry.readDecimal(tag)) != 0) {
-          throw entry.createError(tag, maxNetCost + ", since a group has one net limit");
-        }
-        maxNetCost = entry.readDecimal(tag);
+    for (FixFields entry : listEntriesWithTag(tag)) {
+      if (maxNetCost != null && maxNetCost.compareTo(entry.readDecimal(tag)) != 0) {
+        throw entry.createError(tag, maxNetCost + ", since a group has one net limit");
       }
+      maxNetCost = entry.readDecimal(tag);
     }
     return maxNetCost;
+  }
+
+  private void readGroupTag() {
+    int tag = OrderTags.GROUP_TAG_FIELD;
+    for (FixFields entry : listEntriesWithTag(tag)) {
+      String text = entry.readText(tag, OrderDetails.MAX_TAG_LENGTH);
+      entry.requireMatch(tag, "\\p{Print}+", "printable ASCII");
+      if (!groupTag.isEmpty() && !groupTag.equals(text)) {
+        throw entry.createError(tag, groupTag + ", since a group has one GroupTag");
+      }
+      groupTag = text;
+    }
   }
 
   /** Consumes the instrument tags in {@code fields}, which must agree with each of the legs. */

@@ -79,6 +79,9 @@ final class OrderTags {
   /** MaxNetCost, a user-defined field of an order message. */
   static final int MAX_NET_COST_FIELD = 20_010;
 
+  /** GroupTag, a user-defined field of an order message. Reports have it in ClOrdLinkID(583). */
+  static final int GROUP_TAG_FIELD = 20_011;
+
   /** ListTradeDate, a user-defined field, because a ListStatusRequest has no TradeDate(75). */
   static final int LIST_TRADE_DATE_FIELD = 20_075;
 

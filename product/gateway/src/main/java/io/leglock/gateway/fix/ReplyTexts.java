@@ -1,5 +1,6 @@
 package io.leglock.gateway.fix;
 
+import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ErrorCode;
@@ -26,7 +27,12 @@ final class ReplyTexts {
     }
     return outcome.abortReason() == null
         ? "COMMITTED"
-        : "ABORTED: " + markets.formatReason(outcome.abortReason());
+        : "ABORTED: " + describeReason(outcome.abortReason(), markets);
+  }
+
+  /** The amounts are text, because an engine may reject a report with a user-defined field. */
+  static String describeReason(AbortReason reason, Markets markets) {
+    return markets.formatReason(reason) + reason.formatAmounts();
   }
 
   static String describeRejection(ErrorCode code, String detail) {

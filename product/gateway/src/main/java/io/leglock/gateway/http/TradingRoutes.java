@@ -104,7 +104,7 @@ final class TradingRoutes {
     // A stall shortens only the start timeout, because a known ID is answered after that too.
     return leaseWaiter
         .awaitLease(timeout)
-        .thenCompose(unused -> startGroup(request.token, submission.group(), startDeadlineNs))
+        .thenCompose(unused -> startGroup(request.token, submission, startDeadlineNs))
         .thenCompose(localOutcomes::verifyRefusal)
         .thenApply(this::countRefusal)
         .thenApply(this::toSubmissionResponse);
@@ -154,7 +154,8 @@ final class TradingRoutes {
   }
 
   private CompletableFuture<GroupResult> startGroup(
-      String token, Group group, long startDeadlineNs) {
+      String token, GroupRequest submission, long startDeadlineNs) {
+    Group group = submission.group();
     if (!policy.hasLease()) {
       return refuseGroup(group, ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
     }
@@ -167,7 +168,10 @@ final class TradingRoutes {
         grant,
         () ->
             client.trySubmitBefore(
-                new Caller(grant.name(), token), group, OrderDetails.NONE, startDeadlineNs),
+                new Caller(grant.name(), token),
+                group,
+                submission.toOrderDetails(),
+                startDeadlineNs),
         detail -> refuseGroup(group, ErrorCode.RATE_LIMITED, detail));
   }
 

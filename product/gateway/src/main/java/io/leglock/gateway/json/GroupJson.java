@@ -27,7 +27,6 @@ import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.Outcome;
-import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.Markets;
@@ -140,6 +139,7 @@ public final class GroupJson {
     Duration timeout = null;
     Long atMicros = null;
     BigDecimal maxNetCost = null;
+    String tag = "";
     for (String field = readFieldName(parser); field != null; field = readFieldName(parser)) {
       switch (field) {
         case "id" -> id = readString(parser, field);
@@ -149,10 +149,11 @@ public final class GroupJson {
         case "timeoutMs" ->
             timeout = Duration.ofMillis(readInteger(parser, field, 1, GroupRequest.MAX_TIMEOUT_MS));
         case "maxNetCost" -> maxNetCost = readDecimal(parser, field);
+        case "tag" -> tag = readString(parser, field);
         case "atMicros" -> atMicros = readInteger(parser, field, 0, MAX_AT_MICROS);
         default ->
             throw createUnknownFieldError(
-                field, "id, account, tradeDate, timeoutMs, maxNetCost or legs");
+                field, "id, account, tradeDate, timeoutMs, maxNetCost, tag or legs");
       }
     }
     Group group =
@@ -161,7 +162,7 @@ public final class GroupJson {
             requirePresent(id, "id"),
             requirePresent(legs, "legs"));
     return new GroupRequest(
-        group.withTradeDate(tradeDate).withMaxNetCost(maxNetCost), timeout, atMicros);
+        group.withTradeDate(tradeDate).withMaxNetCost(maxNetCost), timeout, atMicros, tag);
   }
 
   public static void writeRequest(JsonGenerator out, GroupRequest request, Markets markets)
@@ -174,7 +175,7 @@ public final class GroupJson {
     if (request.timeout() != null) {
       out.writeNumberField("timeoutMs", request.timeout().toMillis());
     }
-    writeLegs(out, request.group(), null, OrderDetails.NONE, markets);
+    writeLegs(out, request.group(), null, request.toOrderDetails(), markets);
     out.writeEndObject();
   }
 
@@ -189,10 +190,7 @@ public final class GroupJson {
   /** Like {@link #writeStatus}, within an object that the caller has started. */
   public static void writeStatusFields(
       JsonGenerator out, Group group, Outcome outcome, Markets markets) throws IOException {
-    Provenance provenance = outcome.provenance();
-    OrderDetails details =
-        provenance == null ? OrderDetails.NONE : provenance.submitter().details();
-    writeStatusFields(out, group, outcome, details, markets);
+    writeStatusFields(out, group, outcome, outcome.getOrderDetails(), markets);
   }
 
   /** Writes the group as PENDING if {@code outcome} is null. */
@@ -210,11 +208,7 @@ public final class GroupJson {
       out.writeNullField("reason");
     } else {
       out.writeStringField("status", "ABORTED");
-      out.writeStringField("reason", markets.formatReason(reason));
-      out.writeStringField("reasonCode", reason.code().name());
-      if (reason.legIndex() >= 0) {
-        out.writeNumberField("reasonLegIndex", reason.legIndex());
-      }
+      writeReason(out, reason, markets);
     }
     if (outcome != null) {
       writeProvenance(out, outcome);
@@ -226,6 +220,22 @@ public final class GroupJson {
       out.writeStringField("netCost", group.computeNetCost(outcome.fills()).toPlainString());
     }
     writeLegs(out, group, outcome == null ? List.of() : outcome.fills(), details, markets);
+  }
+
+  private static void writeReason(JsonGenerator out, AbortReason reason, Markets markets)
+      throws IOException {
+    out.writeStringField("reason", markets.formatReason(reason));
+    out.writeStringField("reasonCode", reason.code().name());
+    if (reason.legIndex() >= 0) {
+      out.writeNumberField("reasonLegIndex", reason.legIndex());
+    }
+    if (reason.availableQuantity() != null) {
+      out.writeFieldName("availableQuantity");
+      writeQuantity(out, reason.availableQuantity());
+    }
+    if (reason.quotedNetCost() != null) {
+      out.writeStringField("quotedNetCost", reason.quotedNetCost().toPlainString());
+    }
   }
 
   /**
@@ -324,6 +334,9 @@ public final class GroupJson {
       throws IOException {
     if (group.maxNetCost() != null) {
       out.writeStringField("maxNetCost", group.maxNetCost().toPlainString());
+    }
+    if (!details.tag().isEmpty()) {
+      out.writeStringField("tag", details.tag());
     }
     out.writeArrayFieldStart("legs");
     for (int legIndex = 0; legIndex < group.legs().size(); legIndex++) {

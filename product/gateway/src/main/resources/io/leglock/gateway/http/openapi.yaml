@@ -252,6 +252,7 @@ components:
         id: {$ref: "#/components/schemas/Id"}
         account: {type: string, examples: [A0007]}
         maxNetCost: {type: string, description: "The most that the fills may cost, with sells negative."}
+        tag: {type: string, maxLength: 128, pattern: "^[ -~]*$", description: Your own text. A known ID keeps its first tag.}
         tradeDate: {type: string, format: date, description: Part of the ID. Send it with every retry and read.}
         timeoutMs:
           description: How long the group may wait before it starts.
@@ -274,6 +275,9 @@ components:
         reason: {type: [string, "null"], examples: [NO_LIQUIDITY on leg 1 at V03]}
         reasonCode: {type: string, examples: [NO_LIQUIDITY]}
         reasonLegIndex: {type: integer}
+        availableQuantity: {type: number, description: "What that leg could have locked within its limit price, if its venue said."}
+        quotedNetCost: {type: string, description: "With NET_LIMIT_EXCEEDED, what the locked fills would have cost."}
+        tag: {type: string, description: That of the submission which started the group.}
         tradeDate: {type: string, format: date}
         decidedAt: {type: string, format: date-time}
         submittedBy: {type: string, description: The name of the token that started the group.}

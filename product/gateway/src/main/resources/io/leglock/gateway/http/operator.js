@@ -25,7 +25,7 @@ async function fetchJson(path, timeoutMs) {
     signal: AbortSignal.timeout(timeoutMs),
   });
   // A quantity can have more digits than a double.
-  const body = JSON.parse(await response.text(), (key, value, context) => (key === "quantity" ? (context?.source ?? value) : value));
+  const body = JSON.parse(await response.text(), (key, value, context) => (/quantity$/i.test(key) ? (context?.source ?? value) : value));
   if (!response.ok) throw Object.assign(new Error(body.detail), {status: response.status, code: body.code});
   return body;
 }
@@ -272,10 +272,11 @@ function createGroupView(group) {
     createBadge(STATUS_LEVELS[group.status], group.status), ` ${group.account} `,
     createElement("code", "", group.id), group.tradeDate ? ` of ${group.tradeDate} ` : " ",
     createElement("span", "muted", group.reason ?? ""));
-  const costs = [["Net cost", group.netCost], ["Net limit", group.maxNetCost]]
-    .filter(([, amount]) => amount)
-    .map(([title, amount]) => createElement("p", "", `${title} `, createElement("strong", "", amount)));
-  return [summary, ...costs, createTable([
+  const fields = [["Available quantity", group.availableQuantity], ["Quoted net cost", group.quotedNetCost],
+    ["Net cost", group.netCost], ["Net limit", group.maxNetCost], ["Tag", group.tag]]
+    .filter(([, value]) => value !== undefined)
+    .map(([title, value]) => createElement("p", "", `${title} `, createElement("strong", "", `${value}`)));
+  return [summary, ...fields, createTable([
     ["Leg", (leg) => group.legs.indexOf(leg)],
     ["Venue", (leg) => leg.venue],
     ["Symbol", (leg) => leg.symbol],

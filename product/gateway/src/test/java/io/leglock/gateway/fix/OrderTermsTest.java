@@ -188,6 +188,20 @@ class OrderTermsTest extends FixGatewayFixture {
     assertThat(peer.expectMessage("35=j|380=0")).contains("(20075) is 20270109");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {LIST, MULTILEG})
+  void acceptsOnlyOneValidGroupTag(String order) throws Exception {
+    assertTraded(order + "|20011=" + "x".repeat(128), "-20", BUY_LEG, SELL_LEG);
+    for (String invalid :
+        List.of(
+            order + "|20011=" + "x".repeat(129),
+            order + "|20011=a\tb",
+            order.replace("|116=A0008", "|116=A0008|20011=a") + "|20011=b")) {
+      assertThat(submitOrder(invalid)).as(invalid).isNull();
+      assertThat(lastReply).contains("20011");
+    }
+  }
+
   private void assertTraded(String order, String maxNetCost, Leg... legs) throws Exception {
     Group group = submitOrder(order);
     assertThat(group).as("%s got %s", order, lastReply).isEqualTo(createGroup(maxNetCost, legs));

@@ -29,6 +29,8 @@ import java.util.stream.IntStream;
 import org.agrona.collections.LongArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveFixtureTest {
   private static final FileLabel CLUSTER_LABEL = FileLabel.ofCluster("fixture");
@@ -51,10 +53,10 @@ class ArchiveFixtureTest {
     Fixtures.assertBytes("group-file", Files.readAllBytes(path));
   }
 
-  @Test
-  void raisesTheVersionOfAGroupFileOfVersionFourAtItsNextSync() throws IOException {
-    Path path =
-        Files.write(directory.resolve("shard-9.groups"), Fixtures.readBytes("group-file-v4"));
+  @ParameterizedTest
+  @ValueSource(strings = {"group-file-v4", "group-file-v5"})
+  void raisesTheVersionOfALabelledGroupFileAtItsNextSync(String fixture) throws IOException {
+    Path path = Files.write(directory.resolve("shard-9.groups"), Fixtures.readBytes(fixture));
     try (LockedDirectory locked = LockedDirectory.open(directory, new DiskFaults());
         GroupFile file = new GroupFile(locked, path, LABEL, new Random(2), new FileCache(2, 1))) {
       file.syncPrefix(file.getSyncedBytes());

@@ -35,6 +35,7 @@ final class ClientProcess extends SimulatedProcess {
   private final Network link;
   private final @Nullable StreamReader streamReader;
   private boolean isRevoked;
+  private int submitCount;
 
   ClientProcess(Cluster cluster, int index, String token) {
     super(cluster.getContext(), "client-" + index);
@@ -73,12 +74,14 @@ final class ClientProcess extends SimulatedProcess {
   }
 
   void submitGroup(Group group, long startTimeoutNs, Consumer<GroupResult> resultConsumer) {
+    // No two submissions share a tag, so an outcome's tag identifies the one that began its group.
+    String tag = ++submitCount % 2 == 0 ? "" : this + "/" + submitCount;
     Consumer<GroupResult> check =
         isRevoked
             ? invariants.startRevokedSubmit(group, startTimeoutNs)
-            : invariants.startSubmit(address.index(), group, startTimeoutNs);
+            : invariants.startSubmit(address.index(), group, tag, startTimeoutNs);
     ResultCallback callback = toCallback(check.andThen(resultConsumer));
-    submitTask(0, nowNs -> actor.submit(group, startTimeoutNs, callback, nowNs));
+    submitTask(0, nowNs -> actor.submit(group, tag, startTimeoutNs, callback, nowNs));
   }
 
   void readStatus(GroupId id, int node, Consumer<GroupResult> resultConsumer) {

@@ -34,7 +34,8 @@ public final class ClientInvariants implements MessageObserver {
   }
 
   /** Records a submission that starts now, and returns the check of its result. */
-  public Consumer<GroupResult> startSubmit(int client, Group submitted, long startTimeoutNs) {
+  public Consumer<GroupResult> startSubmit(
+      int client, Group submitted, String tag, long startTimeoutNs) {
     GroupHistory group = addSubmission(submitted, startTimeoutNs);
     if (!group.group.equals(submitted)) {
       return result ->
@@ -45,6 +46,7 @@ public final class ClientInvariants implements MessageObserver {
               "an ID reused with other legs got an outcome");
     }
     group.submitCount++;
+    group.submittedTags.add(tag);
     group.unrefusedSubmitCount++;
     boolean hadBegun = group.key != null;
     return result -> {
@@ -68,6 +70,11 @@ public final class ClientInvariants implements MessageObserver {
             Invariant.SINGLE_INCARNATION,
             group,
             "two submissions were each told that they began the group");
+        history.checkGroup(
+            result.tag().equals(tag),
+            Invariant.SINGLE_INCARNATION,
+            group,
+            "began with the tag \"" + tag + "\", but its outcome has \"" + result.tag() + '"');
       }
       recordOutcome(client, group, result.outcome());
     };
@@ -179,6 +186,11 @@ public final class ClientInvariants implements MessageObserver {
           Invariant.DURABILITY,
           group,
           "reported before any replica archived it");
+      history.checkGroup(
+          outcome.getTag().isEmpty() || group.submittedTags.contains(outcome.getTag()),
+          Invariant.SINGLE_INCARNATION,
+          group,
+          "no submission had the tag of its outcome");
       history.recordOutcome(group, outcome);
       group.outcomeCountsByClient.merge(client, 1, Integer::sum);
       group.firstOutcomeReportNs = Math.min(group.firstOutcomeReportNs, scheduler.getNowNs());

@@ -19,6 +19,8 @@ final class GroupHistory {
   final Group group;
   final Set<Integer> venues = new TreeSet<>();
 
+  final Set<String> submittedTags = new TreeSet<>();
+
   /** The last event in each venue's current ledger. */
   final Map<Integer, LockEvent> ledgerStates = new TreeMap<>();
 

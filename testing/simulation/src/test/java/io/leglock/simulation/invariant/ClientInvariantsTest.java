@@ -31,7 +31,7 @@ class ClientInvariantsTest {
   private final List<Violation> violations = new ArrayList<>();
   private final History history = new History(violations::add);
   private final ClientInvariants invariants = new ClientInvariants(history, new Scheduler());
-  private final Consumer<GroupResult> earlierSubmit = invariants.startSubmit(CLIENT, GROUP, 0);
+  private final Consumer<GroupResult> earlierSubmit = invariants.startSubmit(CLIENT, GROUP, "", 0);
 
   @BeforeEach
   void abortGroup() {

@@ -73,15 +73,20 @@ final class OrderBooks {
   }
 
   private boolean hasFreeLots(BookLeg leg) {
-    return sides.countFreeLots(getSide(leg), leg.limitTicks) >= leg.quantity;
+    return countFreeLots(leg) >= leg.quantity;
+  }
+
+  private long countFreeLots(BookLeg leg) {
+    return sides.countFreeLots(getSide(leg), leg.limitTicks);
   }
 
   /** Unlocks the earlier legs of the order that {@code shortLeg} belongs to. */
   private Liquidity.Refusal refuseOrder(BookLeg shortLeg) {
     AbortReason reason =
         new AbortReason(classifyShortage(shortLeg), shortLeg.legIndex, shortLeg.venue);
+    long availableLots = countFreeLots(shortLeg);
     unlockSlices(newSlices);
-    return new Liquidity.Refusal(reason);
+    return new Liquidity.Refusal(reason, availableLots);
   }
 
   /** The prices of {@code fills} are those of the books. */

@@ -60,7 +60,7 @@ class MarketTest {
     assertThat(hold.fills()).isEqualTo(fills);
     assertThat(market.getLockedLots()).isEqualTo(70);
     assertThat(market.lock(createOrder(31), 0))
-        .isEqualTo(new Liquidity.Refusal(new AbortReason(AbortCode.LIQUIDITY_LOCKED, 1, 0)));
+        .isEqualTo(new Liquidity.Refusal(new AbortReason(AbortCode.LIQUIDITY_LOCKED, 1, 0), 30));
     market.release(hold, 0);
     assertThat(measureFreeLots(market, 0)).isEqualTo(100);
   }

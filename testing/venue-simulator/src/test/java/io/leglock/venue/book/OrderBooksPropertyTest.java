@@ -96,7 +96,9 @@ class OrderBooksPropertyTest {
                   ? AbortCode.NO_LIQUIDITY
                   : AbortCode.LIQUIDITY_LOCKED;
           assertThat(result)
-              .isEqualTo(new Liquidity.Refusal(new AbortReason(code, indexedLeg.index(), 4)));
+              .isEqualTo(
+                  new Liquidity.Refusal(
+                      new AbortReason(code, indexedLeg.index(), 4), legLots.size()));
           results.add(code.name());
           return;
         }

@@ -4,6 +4,7 @@ import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupView;
+import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.MessageType;
 
@@ -27,10 +28,11 @@ public record Submit(
 
   @Override
   public void encode(Encoder out) {
+    OrderDetails details = submitter.details().isEmpty() ? null : submitter.details();
     SubmitView.writeHeader(
-        out, requestId, startDeadlineNs, submitter.callId(), needsOutcome, submitter.details());
+        out, requestId, startDeadlineNs, submitter.callId(), needsOutcome, details);
     GroupView.writeLayout(out, group);
-    SubmitView.writeTrailer(out, submitter.tokenName(), submitter.details());
+    SubmitView.writeTrailer(out, submitter.tokenName(), details);
   }
 
   public static Submit decode(Decoder in) {

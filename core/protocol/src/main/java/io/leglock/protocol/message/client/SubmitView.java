@@ -1,14 +1,17 @@
 package io.leglock.protocol.message.client;
 
 import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.codec.LittleEndian;
 import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.group.GroupView;
 import io.leglock.protocol.group.OrderDetails;
+import io.leglock.protocol.group.OrderDetailsView;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable {@link Submit}, valid until the bytes that it wraps change. The setters change only
@@ -28,12 +31,12 @@ public final class SubmitView implements ClientRequest {
   private static final int DETAILS_FLAG = 2;
 
   private final GroupView group = new GroupView();
+  private final OrderDetailsView details = new OrderDetailsView();
   private long requestId;
   private long startDeadlineNs;
   private int callId;
   private boolean needsOutcome;
   private String tokenName = "";
-  private OrderDetails details = OrderDetails.NONE;
 
   /** Returns {@code submit} if it is a view, and otherwise a copy. Its type must be SUBMIT. */
   public static SubmitView of(Message submit) {
@@ -62,7 +65,11 @@ public final class SubmitView implements ClientRequest {
     group.wrap(in);
     int nameLength = in.readInt();
     tokenName = TokenNames.decodeName(buffer, in.skipBytes(nameLength), nameLength);
-    details = (flags & DETAILS_FLAG) == 0 ? OrderDetails.NONE : OrderDetails.decode(in);
+    if ((flags & DETAILS_FLAG) == 0) {
+      details.clear();
+    } else {
+      details.wrap(in);
+    }
     return this;
   }
 
@@ -73,7 +80,7 @@ public final class SubmitView implements ClientRequest {
     copy.callId = callId;
     copy.needsOutcome = needsOutcome;
     copy.tokenName = tokenName;
-    copy.details = details;
+    copy.details.copyFrom(details);
     return copy;
   }
 
@@ -118,33 +125,38 @@ public final class SubmitView implements ClientRequest {
     return tokenName;
   }
 
-  /** Also removes the details, which only a gateway may state. */
+  /** Also removes the details of FIX, which only a gateway may state. The tag stays. */
   public SubmitView setTokenName(String name) {
     tokenName = name;
-    details = OrderDetails.NONE;
+    details.removeFixFields();
     return this;
   }
 
+  /** Returns the details without the tag, which no rule reads. */
   public OrderDetails getDetails() {
-    return details;
+    return details.getFixFields();
   }
 
   public boolean hasSameSubmitter(SubmitView other) {
     return callId == other.callId
         && tokenName.equals(other.tokenName)
-        && details.equals(other.details);
+        && details.toRecord().equals(other.details.toRecord());
   }
 
   /** Writes what {@link Submitter#encode} would. */
   public void encodeSubmitter(Encoder out) {
-    Submitter.writeFields(out, tokenName, callId, details);
+    Submitter.writeFields(out, tokenName, callId, findDetails());
+  }
+
+  private @Nullable Encodable findDetails() {
+    return details.isEmpty() ? null : details;
   }
 
   @Override
   public void encode(Encoder out) {
-    writeHeader(out, requestId, startDeadlineNs, callId, needsOutcome, details);
+    writeHeader(out, requestId, startDeadlineNs, callId, needsOutcome, findDetails());
     out.writeRaw(group.getBuffer(), group.getOffset(), group.getByteCount());
-    writeTrailer(out, tokenName, details);
+    writeTrailer(out, tokenName, findDetails());
   }
 
   static void writeHeader(
@@ -153,16 +165,16 @@ public final class SubmitView implements ClientRequest {
       long startDeadlineNs,
       int callId,
       boolean needsOutcome,
-      OrderDetails details) {
-    int flags = (needsOutcome ? NEEDS_OUTCOME_FLAG : 0) | (details.isEmpty() ? 0 : DETAILS_FLAG);
+      @Nullable Encodable details) {
+    int flags = (needsOutcome ? NEEDS_OUTCOME_FLAG : 0) | (details == null ? 0 : DETAILS_FLAG);
     out.writeFixedLong(requestId)
         .writeFixedLong(startDeadlineNs)
         .writeFixedLong(LittleEndian.packInts(callId, flags));
   }
 
-  static void writeTrailer(Encoder out, String tokenName, OrderDetails details) {
+  static void writeTrailer(Encoder out, String tokenName, @Nullable Encodable details) {
     out.writeString(tokenName);
-    if (!details.isEmpty()) {
+    if (details != null) {
       out.write(details);
     }
   }
@@ -174,7 +186,7 @@ public final class SubmitView implements ClientRequest {
         group.toGroup(),
         startDeadlineNs,
         needsOutcome,
-        new Submitter(tokenName, callId, details));
+        new Submitter(tokenName, callId, details.toRecord()));
   }
 
   @Override

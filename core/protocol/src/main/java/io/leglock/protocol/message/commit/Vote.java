@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param lockStartNs a lower bound of the lock's start on the leader's clock, or {@link
  *     #NO_LOCK_START}
  * @param grantedTtlMs the lock's TTL, or {@link LeaseTerms#CLUSTER_TTL} for that of the RESERVE
+ * @param availableLots in a no vote, what the refused leg could have locked within its limit, or
+ *     {@link #UNKNOWN_LOTS}
  */
 public record Vote(
     int shard,
@@ -25,11 +27,25 @@ public record Vote(
     List<Fill> fills,
     int inputDelayMs,
     long lockStartNs,
-    int grantedTtlMs)
+    int grantedTtlMs,
+    long availableLots)
     implements GroupMessage {
 
   /** Leaves the leader with the time at which it sent the group's first RESERVE. */
   public static final long NO_LOCK_START = Long.MIN_VALUE;
+
+  public static final long UNKNOWN_LOTS = -1;
+
+  public Vote(
+      int shard,
+      long sequence,
+      @Nullable AbortReason refusal,
+      List<Fill> fills,
+      int inputDelayMs,
+      long lockStartNs,
+      int grantedTtlMs) {
+    this(shard, sequence, refusal, fills, inputDelayMs, lockStartNs, grantedTtlMs, UNKNOWN_LOTS);
+  }
 
   public Vote(
       int shard, long sequence, @Nullable AbortReason refusal, List<Fill> fills, int inputDelayMs) {
@@ -52,6 +68,7 @@ public record Vote(
     new VoteView()
         .set(shard, sequence, refusal, inputDelayMs)
         .setLock(lockStartNs, grantedTtlMs)
+        .setAvailableLots(availableLots)
         .setFills(fillBytes.getBuffer(), 0, fills.size())
         .encode(out);
   }

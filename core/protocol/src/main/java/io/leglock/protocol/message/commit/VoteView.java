@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * {@link GroupKeyLayout}  inputDelayMs:i32  fillCount:i32  lockStartNs:i64  grantedTtlMs:u16
  * refusalCode:u8, which is 0 for yes
  * a {@link FillLayout} for each fill
- * in a no vote only: legIndex:i32  venue:i32
+ * in a no vote only: legIndex:i32  venue:i32  availableLots:i64
  * </pre>
  */
 public final class VoteView implements GroupMessage {
@@ -35,6 +35,7 @@ public final class VoteView implements GroupMessage {
   private long lockStartNs;
   private int grantedTtlMs;
   private @Nullable AbortReason refusal;
+  private long availableLots;
   private byte[] fillBuffer = new byte[0];
   private int fillsOffset;
   private int fillCount;
@@ -45,6 +46,7 @@ public final class VoteView implements GroupMessage {
     this.sequence = sequence;
     this.refusal = refusal;
     this.inputDelayMs = inputDelayMs;
+    this.availableLots = Vote.UNKNOWN_LOTS;
     this.fillsOffset = 0;
     this.fillCount = 0;
     return setLock(Vote.NO_LOCK_START, LeaseTerms.CLUSTER_TTL);
@@ -54,6 +56,11 @@ public final class VoteView implements GroupMessage {
   public VoteView setLock(long lockStartNs, int grantedTtlMs) {
     this.lockStartNs = lockStartNs;
     this.grantedTtlMs = grantedTtlMs;
+    return this;
+  }
+
+  public VoteView setAvailableLots(long lots) {
+    availableLots = lots;
     return this;
   }
 
@@ -84,6 +91,7 @@ public final class VoteView implements GroupMessage {
         .setLock(
             LittleEndian.getLong(buffer, offset + LOCK_START_NS),
             LittleEndian.getUnsignedShort(buffer, offset + GRANTED_TTL_MS))
+        .setAvailableLots(refusalCode == 0 ? Vote.UNKNOWN_LOTS : in.readFixedLong())
         .setFills(buffer, firstFillOffset, count);
   }
 
@@ -125,6 +133,10 @@ public final class VoteView implements GroupMessage {
     return refusal;
   }
 
+  public long getAvailableLots() {
+    return availableLots;
+  }
+
   public int getInputDelayMs() {
     return inputDelayMs;
   }
@@ -161,7 +173,9 @@ public final class VoteView implements GroupMessage {
     buffer[offset + REFUSAL_CODE] = (byte) (refusal == null ? 0 : refusal.code().ordinal() + 1);
     out.writeRaw(fillBuffer, fillsOffset, fillCount * FillLayout.BYTES);
     if (refusal != null) {
-      out.writeFixedInt(refusal.legIndex()).writeFixedInt(refusal.venue());
+      out.writeFixedInt(refusal.legIndex())
+          .writeFixedInt(refusal.venue())
+          .writeFixedLong(availableLots);
     }
   }
 
@@ -174,7 +188,8 @@ public final class VoteView implements GroupMessage {
         FillLayout.toFills(fillBuffer, fillsOffset, fillCount),
         inputDelayMs,
         lockStartNs,
-        grantedTtlMs);
+        grantedTtlMs,
+        availableLots);
   }
 
   @Override
