@@ -16,6 +16,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.server.ClusterClients;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -138,7 +139,7 @@ class TagAndReasonEndToEndTest extends TradingFixture {
   }
 
   private LeglockClient connectClient() {
-    return cluster.directory.connectClient(cluster.directory.readConfig(), ownToken);
+    return ClusterClients.connectClient(cluster.directory, cluster.directory.readConfig(), ownToken);
   }
 
   /** Repeats the submission until it has an outcome or is invalid. */
