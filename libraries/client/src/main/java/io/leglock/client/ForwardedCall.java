@@ -13,8 +13,10 @@ import io.leglock.protocol.message.client.FeedQuery;
 import io.leglock.protocol.message.client.ForwardedRequest;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.RecoveryRequest;
+import io.leglock.protocol.message.client.RefusalQuery;
 import io.leglock.protocol.message.client.StatusQuery;
 import io.leglock.protocol.message.client.TradeDateRequest;
+import io.leglock.protocol.message.client.VenueStateQuery;
 import io.leglock.protocol.message.client.WaiverRequest;
 import java.util.concurrent.TimeUnit;
 
@@ -58,6 +60,10 @@ final class ForwardedCall extends PageRequest {
       requestedShard = query.shard();
     } else if (request instanceof HaltRequest halt) {
       requestedShard = halt.shard();
+    } else if (request instanceof RefusalQuery query) {
+      requestedShard = query.shard();
+    } else if (request instanceof VenueStateQuery query) {
+      requestedShard = query.shard();
     } else if (request instanceof TradeDateRequest dates) {
       requestedShard = dates.shard();
     } else if (request instanceof WaiverRequest waiver) {

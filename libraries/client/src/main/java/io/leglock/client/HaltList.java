@@ -1,5 +1,6 @@
 package io.leglock.client;
 
+import io.leglock.protocol.access.Role;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.HaltChange;
@@ -20,12 +21,14 @@ import java.util.stream.Collectors;
  * @param unhaltedShardsByAccount for each switch that is on at only some shards, those that
  *     answered without it and can trade
  * @param changeByAccount who last turned each switch on, if a shard that has it recorded that
+ * @param ownerByAccount the lowest role that may lift each halt
  */
 public record HaltList(
     List<Halt> halts,
     List<Integer> unavailableShards,
     Map<Integer, List<Integer>> unhaltedShardsByAccount,
-    Map<Integer, HaltChange> changeByAccount) {
+    Map<Integer, HaltChange> changeByAccount,
+    Map<Integer, Role> ownerByAccount) {
   /** How long the other shards may take after the first reply. It covers an election. */
   private static final long REPLY_TIMEOUT_MS = 3_000;
 
@@ -82,6 +85,7 @@ public record HaltList(
         halts,
         List.copyOf(unavailableShards),
         unhaltedShardsByAccount,
-        shardHalts.findHaltingChanges());
+        shardHalts.findHaltingChanges(),
+        shardHalts.findOwners());
   }
 }

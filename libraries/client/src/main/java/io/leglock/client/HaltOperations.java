@@ -42,31 +42,28 @@ final class HaltOperations {
             account,
             idempotencyKey,
             (action, halt) -> sendHaltRequest(action, halt, 0, caller),
-            call -> startHaltRequests(HaltRequest.Action.READ, call, 0, Caller.SELF))
+            call -> startHaltRequests(HaltRequest.Action.READ, call, 0, caller))
         .sendRequests();
   }
 
-  CompletableFuture<List<HaltChange>> listHaltChanges() {
+  CompletableFuture<List<HaltChange>> listHaltChanges(Caller caller) {
     return sendHaltRequest(
-            HaltRequest.Action.READ_HISTORY,
-            new Halt(LeglockClient.ALL_ACCOUNTS, 0),
-            0,
-            Caller.SELF)
+            HaltRequest.Action.READ_HISTORY, new Halt(LeglockClient.ALL_ACCOUNTS, 0), 0, caller)
         .thenApplyAsync(ShardHalts::mergeHistories);
   }
 
   CompletableFuture<List<Halt>> listHalts() {
-    return readHalts().thenApply(ShardHalts::listLatest);
+    return readHalts(Caller.SELF).thenApply(ShardHalts::listLatest);
   }
 
-  CompletableFuture<HaltList> listAvailableHalts() {
+  CompletableFuture<HaltList> listAvailableHalts(Caller caller) {
     Halt noHalt = new Halt(LeglockClient.ALL_ACCOUNTS, 0);
-    return startHaltRequests(HaltRequest.Action.READ_HISTORY, noHalt, 0, Caller.SELF)
+    return startHaltRequests(HaltRequest.Action.READ_HISTORY, noHalt, 0, caller)
         .thenCompose(HaltList::collectReplies);
   }
 
   CompletableFuture<Void> liftHaltOnBehalfOf(Caller caller, Halt halt) {
-    return readHalts()
+    return readHalts(caller)
         .thenCompose(
             halts -> {
               Halt latest = halts.findLatest(halt.account()).orElse(null);
@@ -89,9 +86,9 @@ final class HaltOperations {
         .thenAccept(halts -> {});
   }
 
-  private CompletableFuture<ShardHalts> readHalts() {
+  private CompletableFuture<ShardHalts> readHalts(Caller caller) {
     return sendHaltRequest(
-        HaltRequest.Action.READ, new Halt(LeglockClient.ALL_ACCOUNTS, 0), 0, Caller.SELF);
+        HaltRequest.Action.READ, new Halt(LeglockClient.ALL_ACCOUNTS, 0), 0, caller);
   }
 
   private CompletableFuture<ShardHalts> sendHaltRequest(

@@ -13,6 +13,7 @@ import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.HaltChange;
+import io.leglock.protocol.message.client.LimitRefusal;
 import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.WaiverRequest;
@@ -314,19 +315,29 @@ public final class LeglockClient implements AutoCloseable {
     return halts.haltTradingOnBehalfOf(adaptCaller(caller), account, idempotencyKey);
   }
 
-  /** Reads who changed which kill switch, oldest first. It needs an admin token. */
+  /** Reads who changed which kill switch, oldest first, for the token's accounts. */
   public CompletableFuture<List<HaltChange>> listHaltChanges() {
-    return halts.listHaltChanges();
+    return listHaltChanges(Caller.SELF);
   }
 
-  /** Reads the kill switches that are on at any shard. It needs an admin token. */
+  /** For a gateway that has checked the token of {@code caller}. It is not a stable API. */
+  public CompletableFuture<List<HaltChange>> listHaltChanges(Caller caller) {
+    return halts.listHaltChanges(adaptCaller(caller));
+  }
+
+  /** Reads the kill switches that are on at any shard, for the token's accounts. */
   public CompletableFuture<List<Halt>> listHalts() {
     return halts.listHalts();
   }
 
   /** Like {@link #listHalts}, but names the shards that do not answer instead of failing. */
   public CompletableFuture<HaltList> listAvailableHalts() {
-    return halts.listAvailableHalts();
+    return listAvailableHalts(Caller.SELF);
+  }
+
+  /** For a gateway that has checked the token of {@code caller}. It is not a stable API. */
+  public CompletableFuture<HaltList> listAvailableHalts(Caller caller) {
+    return halts.listAvailableHalts(adaptCaller(caller));
   }
 
   /**
@@ -345,6 +356,27 @@ public final class LeglockClient implements AutoCloseable {
   /** For a gateway that has checked the token of {@code caller}. It is not a stable API. */
   public CompletableFuture<Void> liftHaltOnBehalfOf(Caller caller, Halt halt) {
     return halts.liftHaltOnBehalfOf(adaptCaller(caller), halt);
+  }
+
+  /**
+   * Reads the most recent refusals by a limit, oldest first, of {@code account} or for {@link
+   * #ALL_ACCOUNTS} of the token's accounts.
+   */
+  public CompletableFuture<List<LimitRefusal>> listLimitRefusals(int account) {
+    return listLimitRefusals(Caller.SELF, account);
+  }
+
+  /** For a gateway that has checked the token of {@code caller}. It is not a stable API. */
+  public CompletableFuture<List<LimitRefusal>> listLimitRefusals(Caller caller, int account) {
+    return shards.listLimitRefusals(adaptCaller(caller), account);
+  }
+
+  /**
+   * Reads the venues that each shard can use: none for a shard that does not answer. It serves the
+   * gateways, and is not a stable API.
+   */
+  public CompletableFuture<List<List<Integer>>> listAvailableVenuesByShard() {
+    return shards.listAvailableVenuesByShard();
   }
 
   /** Reads the state and the outcome count of every trade date. */

@@ -1,5 +1,6 @@
 package io.leglock.client;
 
+import io.leglock.protocol.access.Role;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.HaltChange;
@@ -48,6 +49,22 @@ record ShardHalts(List<ClientReply> replies) {
       }
     }
     return changeByAccount;
+  }
+
+  /** Returns, by account, the lowest role that may lift the halt at every shard. */
+  Map<Integer, Role> findOwners() {
+    Map<Integer, Role> ownerByAccount = new TreeMap<>();
+    for (ClientReply reply : replies) {
+      Map<Integer, Role> shardOwners = new HashMap<>();
+      ((HaltReply) reply).owners().forEach(owner -> shardOwners.put(owner.account(), owner.role()));
+      for (Halt halt : ((HaltReply) reply).halts()) {
+        ownerByAccount.merge(
+            halt.account(),
+            shardOwners.getOrDefault(halt.account(), Role.ADMIN),
+            (first, second) -> first.mayLiftHalt(second) ? first : second);
+      }
+    }
+    return ownerByAccount;
   }
 
   long getMaxAssignedHaltId() {

@@ -5,20 +5,35 @@ import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.LimitRefusal;
 import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.RecoveryRequest;
+import io.leglock.protocol.message.client.RefusalQuery;
+import io.leglock.protocol.message.client.RefusalReply;
 import io.leglock.protocol.message.client.TradeDateReply;
+import io.leglock.protocol.message.client.VenueStateQuery;
+import io.leglock.protocol.message.client.VenueStateReply;
 import io.leglock.protocol.message.client.WaiverReply;
 import io.leglock.protocol.message.client.WaiverRequest;
+import io.leglock.transport.ActorHost;
 import java.time.LocalDate;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The trade date, waiver and recovery methods of {@link LeglockClient}, which documents them. */
+/**
+ * The trade date, refusal, venue and recovery methods of {@link LeglockClient}, which documents
+ * them.
+ */
 final class ShardOperations {
+  /** It covers an election. */
+  private static final long VENUE_STATE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
   private final ClusterCalls calls;
 
   ShardOperations(ClusterCalls calls) {
@@ -46,6 +61,57 @@ final class ShardOperations {
                 epochDay,
                 TradeDateStatus.State.DROPPED,
                 exported.getShardStatus(shard, epochDay).outcomeCount()));
+  }
+
+  CompletableFuture<List<LimitRefusal>> listLimitRefusals(Caller caller, int account) {
+    if (account < LeglockClient.ALL_ACCOUNTS || account == Integer.MAX_VALUE) {
+      return CompletableFuture.failedFuture(
+          new RequestFailedException(
+              ErrorCode.INVALID, "account " + account + " is not an account index"));
+    }
+    BiFunction<Integer, Long, ClusterRequest> requestFactory =
+        (shard, deadlineNs) -> {
+          ClusterRequest request =
+              new ClusterRequest(
+                  shard,
+                  (attemptId, link) -> new RefusalQuery(attemptId, shard, account),
+                  deadlineNs);
+          request.callerToken = caller.token();
+          return request;
+        };
+    return calls
+        .getTopology()
+        .thenCompose(topology -> calls.askAllShards(topology, requestFactory))
+        .thenApplyAsync(
+            replies ->
+                replies.stream()
+                    .flatMap(reply -> ((RefusalReply) reply).refusals().stream())
+                    .sorted(Comparator.comparingLong(LimitRefusal::unixTimeMs))
+                    .toList());
+  }
+
+  CompletableFuture<List<List<Integer>>> listAvailableVenuesByShard() {
+    BiFunction<Integer, Long, ClusterRequest> requestFactory =
+        (shard, deadlineNs) ->
+            new ClusterRequest(
+                shard,
+                (attemptId, link) -> new VenueStateQuery(attemptId, shard),
+                Math.min(deadlineNs, ActorHost.getNowNs() + VENUE_STATE_TIMEOUT_NS));
+    return calls
+        .getTopology()
+        .thenCompose(
+            topology ->
+                ClusterCalls.joinReplies(
+                    calls.startShardRequests(topology, requestFactory).stream()
+                        .map(
+                            reply ->
+                                reply.exceptionally(failure -> new VenueStateReply(0, List.of())))
+                        .toList()))
+        .thenApply(
+            replies ->
+                replies.stream()
+                    .map(reply -> ((VenueStateReply) reply).availableVenues())
+                    .toList());
   }
 
   CompletableFuture<List<Integer>> waiveVenues(List<Integer> venues) {

@@ -2,10 +2,12 @@ package io.leglock.cli;
 
 import io.leglock.client.ClientSettings;
 import io.leglock.client.LeglockClient;
+import io.leglock.client.RequestFailedException;
 import io.leglock.client.UnconfirmedHaltException;
 import io.leglock.operations.ClusterException;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.market.Markets;
+import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.server.ClusterClients;
@@ -63,9 +65,13 @@ final class KillSwitchCommand implements Runnable {
         throw new ClusterException(
             unconfirmed.getMessage() + ": repeat the command once a venue is reachable", e);
       }
+      String detail = String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage());
+      if (isForbidden(e)) {
+        throw new ClusterException(detail, e);
+      }
       throw new ClusterException(
           "not every shard confirmed the kill switch, so repeat the command if it still applies: "
-              + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
+              + detail,
           e);
     }
     System.err.printf(
@@ -73,11 +79,28 @@ final class KillSwitchCommand implements Runnable {
         Objects.requireNonNullElse(account, "all accounts"), position);
   }
 
+  /** Only a gateway accepts a token that is not an admin's. */
+  private LeglockClient connectClient(ClusterDirectory directory, ClusterConfig config) {
+    LeglockClient client = connectToShards(directory, config);
+    if (directory.callerToken() != null
+        && client.getTopology().handle((topology, failure) -> isForbidden(failure)).join()) {
+      client.close();
+      return ClusterClients.connectClient(directory, config, directory.readCallerToken());
+    }
+    return client;
+  }
+
+  private static boolean isForbidden(@Nullable Throwable failure) {
+    return failure != null
+        && failure.getCause() instanceof RequestFailedException cause
+        && cause.getCode() == ErrorCode.FORBIDDEN;
+  }
+
   /**
    * Open connections trade on after the nodes' certificates have expired, so "on" also accepts the
    * very certificates that {@code directory} holds.
    */
-  private LeglockClient connectClient(ClusterDirectory directory, ClusterConfig config) {
+  private LeglockClient connectToShards(ClusterDirectory directory, ClusterConfig config) {
     if (position == Position.OFF || !config.usesTls()) {
       return ClusterClients.connectToShards(directory, config, directory.readCallerToken());
     }

@@ -1,14 +1,22 @@
 package io.leglock.cli;
 
+import io.leglock.cli.trade.ClientOptions;
+import io.leglock.client.LeglockClient;
+import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.market.InstrumentField;
+import io.leglock.protocol.market.Markets;
+import io.leglock.protocol.message.client.LimitRefusal;
 import io.leglock.runtime.config.AccountRanges;
 import io.leglock.runtime.config.LimitConfig;
 import io.leglock.runtime.config.YamlFiles;
+import java.io.IOException;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -17,7 +25,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Manages pre-trade limits. */
-@Command(name = "limit", description = "Sets, lists and removes per-account pre-trade limits.")
+@Command(
+    name = "limit",
+    description = "Sets, lists and removes pre-trade limits, and lists their refusals.")
 final class LimitCommand {
   private static final String RANGE_DESCRIPTION =
       "An account, a range such as A0100-A0199, or all.";
@@ -98,6 +108,44 @@ final class LimitCommand {
   void listLimits(@Mixin OperatorOptions options) {
     System.out.print(
         YamlFiles.formatForDisplay(options.createConfigClient().fetchOrReadConfig().limits()));
+  }
+
+  @Command(
+      name = "refusals",
+      description =
+          "Prints the most recent refusals by a limit, oldest first, as tab-separated columns.")
+  void listRefusals(
+      @Mixin ClientOptions options,
+      @Option(
+              names = "--account",
+              paramLabel = "ACCOUNT",
+              description = "Default: every account of the token.")
+          @Nullable String accountName)
+      throws IOException {
+    try (LeglockClient client = options.connectClient()) {
+      Markets markets = ClientOptions.awaitReply(client.getMarkets());
+      int account = LeglockClient.ALL_ACCOUNTS;
+      if (accountName != null) {
+        GroupId id = markets.createId(accountName, accountName);
+        markets.getCatalog().validateId(id);
+        account = id.account();
+      }
+      List<LimitRefusal> refusals = ClientOptions.awaitReply(client.listLimitRefusals(account));
+      System.out.println("refusedAt\taccount\ttradeDate\tid\tsubmittedBy\tcount\tcode\tdetail");
+      for (LimitRefusal refusal : refusals) {
+        System.out.println(
+            String.join(
+                "\t",
+                Instant.ofEpochMilli(refusal.unixTimeMs()).toString(),
+                markets.formatAccount(refusal.id().account()),
+                Objects.toString(refusal.id().tradeDate(), "-"),
+                refusal.id().text(),
+                refusal.tokenName().replaceAll("\\P{Print}", "?"),
+                Long.toString(refusal.count()),
+                refusal.code().name(),
+                refusal.detail()));
+      }
+    }
   }
 
   private static List<LimitConfig> mergeLimit(List<LimitConfig> existing, LimitConfig requested) {

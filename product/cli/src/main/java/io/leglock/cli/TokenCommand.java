@@ -4,12 +4,14 @@ import io.leglock.operations.ClusterException;
 import io.leglock.operations.TokenRotation;
 import io.leglock.operations.Tokens;
 import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.access.Role;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.TokenConfig;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,10 +33,17 @@ final class TokenCommand {
               paramLabel = "RANGE",
               description = "Such as A0007,A0100-A0199, or all.")
           List<String> accounts,
-      @Option(names = "--admin", description = "Also allow every operator command.")
-          boolean admin) {
+      @Option(
+              names = "--role",
+              paramLabel = "ROLE",
+              description =
+                  "reader only reads, trader (the default) also trades and halts its accounts, risk reads and halts, and admin may use every command.")
+          @Nullable String roleName,
+      @Option(names = "--admin", description = "The same as --role admin.") boolean admin) {
     String token = Tokens.generateToken();
-    TokenConfig entry = new TokenConfig(name, AccessPolicy.hashToken(token), accounts, admin);
+    TokenConfig entry =
+        TokenConfig.ofRole(
+            name, AccessPolicy.hashToken(token), accounts, parseRole(roleName, admin));
     options
         .createConfigClient()
         .changeConfig(
@@ -54,7 +63,11 @@ final class TokenCommand {
   void listTokens(@Mixin OperatorOptions options) {
     for (TokenConfig token : options.createConfigClient().fetchOrReadConfig().tokens()) {
       System.out.println(
-          String.join("\t", token.name(), describeRole(token), String.join(",", token.accounts())));
+          String.join(
+              "\t",
+              token.name(),
+              token.resolveRole().formatName(),
+              String.join(",", token.accounts())));
     }
   }
 
@@ -87,11 +100,22 @@ final class TokenCommand {
     }
   }
 
-  private static String describeRole(TokenConfig token) {
-    if (token.gateway()) {
-      return "gateway";
+  private static Role parseRole(@Nullable String roleName, boolean admin) {
+    if (roleName == null) {
+      return admin ? Role.ADMIN : Role.TRADER;
     }
-    return token.admin() ? "admin" : "trader";
+    List<Role> roles =
+        admin ? List.of(Role.ADMIN) : List.of(Role.READER, Role.TRADER, Role.RISK, Role.ADMIN);
+    return roles.stream()
+        .filter(role -> role.name().equalsIgnoreCase(roleName))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "--role is \"%s\": expected %s"
+                        .formatted(
+                            roleName,
+                            admin ? "admin, or no --admin" : "reader, trader, risk or admin")));
   }
 
   private static ClusterConfig removeToken(ClusterConfig config, String name) {

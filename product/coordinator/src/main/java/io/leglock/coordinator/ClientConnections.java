@@ -2,9 +2,8 @@ package io.leglock.coordinator;
 
 import io.leglock.coordinator.leader.LeaderMetrics;
 import io.leglock.coordinator.path.TunnelNetwork;
-import io.leglock.coordinator.state.ShardState;
-import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.access.Permission;
 import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardStop;
@@ -16,6 +15,7 @@ import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.ShardMessage;
+import io.leglock.protocol.message.client.CallAuthorizer;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedQuery;
@@ -28,10 +28,12 @@ import io.leglock.protocol.message.client.MarketTableQuery;
 import io.leglock.protocol.message.client.PositionQuery;
 import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.Redirect;
+import io.leglock.protocol.message.client.RefusalQuery;
 import io.leglock.protocol.message.client.StatusQuery;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.SubmitView;
 import io.leglock.protocol.message.client.TradeDateRequest;
+import io.leglock.protocol.message.client.VenueStateQuery;
 import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.client.Welcome;
 import io.leglock.protocol.message.path.PathEcho;
@@ -165,7 +167,7 @@ final class ClientConnections {
         if (grant == null) {
           requester.sendError(ErrorCode.UNAUTHENTICATED, "the token is unknown");
         } else {
-          sendAdminError(requester, grant);
+          requester.sendError(ErrorCode.FORBIDDEN, grant.describeMissingAdminRight());
         }
       }
       return;
@@ -203,15 +205,26 @@ final class ClientConnections {
       }
       catalog.validateGroup(submit.getGroup());
       lane.policy.markets().validateDefinitions(submit.getGroup());
-      ShardReplica shard = findShardOrReply(requester, grant, submit.getGroup().id());
-      if (shard != null) {
-        submitGroup(shard, requester, grant, callers, submit);
+      submitGroup(requester, grant, callers, submit);
+    } else {
+      routeCall(requester, grant, request);
+    }
+  }
+
+  private void routeCall(Requester requester, Grant grant, ClientRequest request) {
+    if (request instanceof StatusQuery query) {
+      // An expired policy may lack a new account or a new grant.
+      if (isPolicyExpired()) {
+        sendRedirect(requester, computeShard(query.id()));
+        return;
       }
-    } else if (request instanceof StatusQuery query) {
-      if (!isPolicyExpired()) {
-        catalog.validateId(query.id());
-      }
-      ShardReplica shard = findShardOrReply(requester, grant, query.id());
+      lane.topology.catalog().validateId(query.id());
+    }
+    if (isDenied(requester, CallAuthorizer.findDenial(grant, request, lane.policy.markets()))) {
+      return;
+    }
+    if (request instanceof StatusQuery query) {
+      ShardReplica shard = findShardOrReply(requester, computeShard(query.id()));
       if (shard != null) {
         shard.readStatus(requester, query.id());
       }
@@ -221,37 +234,41 @@ final class ClientConnections {
       if (shard != null) {
         shard.readFeed(requester, grant, query);
       }
-    } else if (request instanceof FeedTailQuery query && mayReadAllAccounts(grant)) {
+    } else if (request instanceof FeedTailQuery query) {
       ShardReplica shard = findShardOrReply(requester, query.shard());
       if (shard != null) {
         shard.readFeedTail(requester, query);
       }
-    } else if (request instanceof PositionQuery query && mayReadAllAccounts(grant)) {
+    } else if (request instanceof PositionQuery query) {
       ShardReplica shard = findShardOrReply(requester, query.shard());
       if (shard != null) {
         shard.readPosition(requester);
       }
-    } else if (request instanceof IdLookup lookup && mayReadAllAccounts(grant)) {
+    } else if (request instanceof IdLookup lookup) {
       requireInRange("the count of ids", lookup.ids().size(), 0, IdLookup.MAX_ID_COUNT);
       ShardReplica shard = findShardOrReply(requester, lookup.shard());
       if (shard != null) {
         shard.idLookups.onLookup(requester, lookup);
       }
-    } else if (request instanceof FeedTailQuery
-        || request instanceof PositionQuery
-        || request instanceof IdLookup) {
-      requester.sendError(
-          ErrorCode.FORBIDDEN, "token \"" + grant.name() + "\" does not cover every account");
-    } else if (request instanceof TradeDateRequest dates
-        && (dates.change() == null || grant.admin())) {
+    } else if (request instanceof TradeDateRequest dates) {
       ShardReplica shard = findShardOrReply(requester, dates.shard());
       if (shard != null) {
         shard.changeTradeDate(requester, dates);
       }
+    } else if (request instanceof RefusalQuery query) {
+      ShardReplica shard = findShardOrReply(requester, query.shard());
+      if (shard != null) {
+        shard.runAtLeader(
+            requester, leader -> leader.listRefusals(requester, grant, query.account()));
+      }
+    } else if (request instanceof VenueStateQuery query) {
+      ShardReplica shard = findShardOrReply(requester, query.shard());
+      if (shard != null) {
+        shard.runAtLeader(requester, leader -> leader.readVenueStates(requester));
+      }
     } else if (request instanceof MarketTableQuery query) {
       sendMarketTable(requester, grant, query);
-    } else if (!grant.admin() && !isGatewayHaltRead(grant, request)) {
-      sendAdminError(requester, grant);
+
     } else if (request instanceof RecoveryRequest recovery) {
       ShardReplica shard = findReplicaOrRedirect(requester, recovery.shard());
       if (shard != null) {
@@ -263,28 +280,20 @@ final class ClientConnections {
         shard.waiveVenues(requester, waiver);
       }
     } else if (request instanceof HaltRequest halt) {
-      requireInRange("the length of author", halt.author().length(), 0, Submitter.MAX_NAME_LENGTH);
-      if (lane.policy
-              .markets()
-              .getAccounts()
-              .findEntry(halt.halt().account() - Catalog.FIRST_NAMED_INDEX)
-          == null) {
-        requireInRange(
-            "account", halt.halt().account(), ShardState.ALL_ACCOUNTS, catalog.accountCount() - 1L);
-      }
+      halt.validateFields(lane.policy.markets());
       ShardReplica shard = findShardOrReply(requester, halt.shard());
       if (shard != null) {
-        shard.setHalted(requester, halt.withAuthor(grant.resolveAuthor(halt.author())));
+        shard.setHalted(requester, grant, halt.withAuthor(grant.resolveAuthor(halt.author())));
       }
     }
   }
 
-  private static boolean isGatewayHaltRead(Grant grant, ClientRequest request) {
-    return grant.gateway() && request instanceof HaltRequest halt && halt.action().isRead();
-  }
-
-  private static boolean mayReadAllAccounts(Grant grant) {
-    return grant.gateway() || grant.accounts().contains(AccountRange.ALL);
+  /** Answers FORBIDDEN unless {@code denial} is null. */
+  private static boolean isDenied(Requester requester, @Nullable String denial) {
+    if (denial != null) {
+      requester.sendError(ErrorCode.FORBIDDEN, denial);
+    }
+    return denial != null;
   }
 
   /** An expired policy may list a revoked token, so the reply holds no outcome. */
@@ -313,24 +322,25 @@ final class ClientConnections {
 
   /** A gateway names the token of its caller, which must be one of {@code callers}. */
   private void submitGroup(
-      ShardReplica shard,
-      Requester requester,
-      Grant grant,
-      ForwardedTokens callers,
-      SubmitView submit) {
+      Requester requester, Grant grant, ForwardedTokens callers, SubmitView submit) {
+    GroupKey id = submit.getGroup().id();
+    if (!grant.gateway() && isTradeDenied(requester, grant, id)) {
+      return;
+    }
+    ShardReplica shard = findShardOrReply(requester, computeShard(id));
+    if (shard == null) {
+      return;
+    }
     String tokenName = submit.getTokenName();
     if (grant.gateway()) {
-      GroupKey id = submit.getGroup().id();
-      if (callers.allowsAccount(tokenName, id.account())) {
+      if (callers.mayTrade(tokenName, id.account())) {
         shard.submitGroup(requester, submit);
         return;
       }
       Grant caller = callers.findGrant(tokenName);
-      if (caller == null) {
+      if (caller == null || !isTradeDenied(requester, caller, id)) {
         // The gateway tries again, with the token.
         redirectSubmission(requester, grant, id);
-      } else {
-        sendAccountError(requester, caller, id);
       }
     } else if (tokenName.isEmpty()) {
       shard.submitGroup(requester, submit.setTokenName(grant.name()));
@@ -350,21 +360,9 @@ final class ClientConnections {
     }
   }
 
-  private @Nullable ShardReplica findShardOrReply(Requester requester, Grant grant, GroupKey id) {
-    if (!grant.mayRead(id.account()) && !isPolicyExpired()) {
-      sendAccountError(requester, grant, id);
-      return null;
-    }
-    return findShardOrReply(requester, computeShard(id));
-  }
-
-  private void sendAccountError(Requester requester, Grant grant, GroupKey id) {
-    requester.sendError(
-        ErrorCode.FORBIDDEN, lane.policy.describeUncoveredAccount(grant, id.account()));
-  }
-
-  private static void sendAdminError(Requester requester, Grant grant) {
-    requester.sendError(ErrorCode.FORBIDDEN, grant.describeMissingAdminRight());
+  private boolean isTradeDenied(Requester requester, Grant grant, GroupKey id) {
+    return isDenied(
+        requester, grant.findDenial(Permission.TRADE, id.account(), lane.policy.markets()));
   }
 
   private @Nullable ShardReplica findReplicaOrRedirect(Requester requester, int index) {

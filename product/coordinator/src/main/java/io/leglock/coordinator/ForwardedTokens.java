@@ -24,12 +24,12 @@ final class ForwardedTokens {
     return caller == null ? null : caller.grant();
   }
 
-  boolean allowsAccount(String tokenName, int account) {
+  boolean mayTrade(String tokenName, int account) {
     if (allowedTokens.containsToken(tokenName, account)) {
       return true;
     }
     Grant grant = findGrant(tokenName);
-    boolean isAllowed = grant != null && grant.allowsAccount(account);
+    boolean isAllowed = grant != null && grant.mayTrade(account);
     if (isAllowed) {
       allowedTokens.addToken(tokenName, account);
     }

@@ -220,7 +220,7 @@ public final class LaneContext {
       return false;
     }
     Grant grant = grantsByTokenName.get(tokenName);
-    if (grant != null && grant.allowsAccount(account)) {
+    if (grant != null && grant.mayTrade(account)) {
       unrevokedTokens.addToken(tokenName, account);
       return false;
     }

@@ -145,10 +145,18 @@ final class ShardReplica {
     }
   }
 
-  void setHalted(Requester requester, HaltRequest request) {
+  void setHalted(Requester requester, Grant grant, HaltRequest request) {
     ShardLeader localLeader = getLeaderOrRedirect(requester);
     if (localLeader != null) {
-      localLeader.setHalted(requester, request);
+      localLeader.setHalted(requester, grant, request);
+    }
+  }
+
+  /** Runs {@code action} if this replica leads, and else redirects {@code requester}. */
+  void runAtLeader(Requester requester, Consumer<ShardLeader> action) {
+    ShardLeader localLeader = getLeaderOrRedirect(requester);
+    if (localLeader != null) {
+      action.accept(localLeader);
     }
   }
 

@@ -165,8 +165,9 @@ class AdmissionTest {
             1, 0, HaltRequest.Action.OFF_BY_TIME, new Halt(1, 0), script.lane.getNowNs(), "");
     script.shard.setHalted(
         script.createRequester(),
+        ScriptedShard.ADMIN,
         new HaltRequest(2, 0, HaltRequest.Action.ON, new Halt(1, 0), 0, ""));
-    script.shard.setHalted(script.createRequester(), earlierOff);
+    script.shard.setHalted(script.createRequester(), ScriptedShard.ADMIN, earlierOff);
     script.submitGroup(createGroup(1, "before-apply"));
     assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.CONFLICT, ErrorCode.HALTED);
     script.commitLog();
@@ -175,10 +176,11 @@ class AdmissionTest {
         .containsExactly(new HaltReply(2, List.of(new Halt(1, 1)), List.of(), 1));
 
     script.electLeader();
-    script.shard.setHalted(script.createRequester(), earlierOff);
+    script.shard.setHalted(script.createRequester(), ScriptedShard.ADMIN, earlierOff);
     assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.CONFLICT);
     script.shard.setHalted(
         script.createRequester(),
+        ScriptedShard.ADMIN,
         new HaltRequest(
             3, 0, HaltRequest.Action.OFF_BY_TIME, new Halt(1, 0), script.lane.getNowNs() + 1, ""));
     script.commitLog();
@@ -192,17 +194,18 @@ class AdmissionTest {
         new HaltRequest(1, 0, HaltRequest.Action.ON_WITH_ID, new Halt(1, 7), 0, "");
     HaltRequest earlierOff =
         new HaltRequest(2, 0, HaltRequest.Action.OFF_BY_ID, new Halt(1, 7), Long.MAX_VALUE, "");
-    script.shard.setHalted(script.createRequester(), earlierOn);
-    script.shard.setHalted(script.createRequester(), earlierOff);
+    script.shard.setHalted(script.createRequester(), ScriptedShard.ADMIN, earlierOn);
+    script.shard.setHalted(script.createRequester(), ScriptedShard.ADMIN, earlierOff);
     script.commitLog();
     assertThat(script.takeMessages(CLIENT)).endsWith(new HaltReply(2, List.of(), List.of()));
 
     script.electLeader();
     script.shard.setHalted(
         script.createRequester(),
+        ScriptedShard.ADMIN,
         new HaltRequest(3, 0, HaltRequest.Action.ON, new Halt(1, 0), 0, ""));
-    script.shard.setHalted(script.createRequester(), earlierOn);
-    script.shard.setHalted(script.createRequester(), earlierOff);
+    script.shard.setHalted(script.createRequester(), ScriptedShard.ADMIN, earlierOn);
+    script.shard.setHalted(script.createRequester(), ScriptedShard.ADMIN, earlierOff);
     script.submitGroup(createGroup(1, "a"));
     assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.CONFLICT, ErrorCode.HALTED);
   }
@@ -211,7 +214,7 @@ class AdmissionTest {
   void duplicateOnKeepsTheHaltIdAndADistinctCallRaisesIt() {
     ScriptedShard script = new ScriptedShard().electLeader();
     HaltRequest on = createHaltRequest(HaltRequest.Action.ON, HALT_CALL_ID);
-    script.shard.setHalted(script.createRequester(), on);
+    script.shard.setHalted(script.createRequester(), ScriptedShard.ADMIN, on);
     assertHaltsAfterRequest(script, on, new Halt(1, 1));
 
     script.electLeader();
@@ -237,7 +240,9 @@ class AdmissionTest {
       script.electLeader();
       for (long callId : List.of(HALT_CALL_ID, HALT_CALL_ID + 1)) {
         script.shard.setHalted(
-            script.createRequester(), createHaltRequest(HaltRequest.Action.ON, callId));
+            script.createRequester(),
+            ScriptedShard.ADMIN,
+            createHaltRequest(HaltRequest.Action.ON, callId));
       }
       script.commitLog();
       ControlReplicatorTest.answerReleases(script);
@@ -272,9 +277,13 @@ class AdmissionTest {
         script, createHaltRequest(HaltRequest.Action.ON_WITH_ID, 7), new Halt(1, 7));
 
     script.shard.setHalted(
-        script.createRequester(), createHaltRequest(HaltRequest.Action.READ, HALT_CALL_ID));
+        script.createRequester(),
+        ScriptedShard.ADMIN,
+        createHaltRequest(HaltRequest.Action.READ, HALT_CALL_ID));
     script.shard.setHalted(
-        script.createRequester(), createHaltRequest(HaltRequest.Action.READ_HISTORY, 0));
+        script.createRequester(),
+        ScriptedShard.ADMIN,
+        createHaltRequest(HaltRequest.Action.READ_HISTORY, 0));
     script.commitLog();
 
     List<HaltReply> replies =
@@ -362,9 +371,12 @@ class AdmissionTest {
   void liftByTimeThatOvertakesTheSecondRoundStaysInEffect() {
     ScriptedShard script = new ScriptedShard().electLeader();
     script.shard.setHalted(
-        script.createRequester(), createHaltRequest(HaltRequest.Action.ON, HALT_CALL_ID));
+        script.createRequester(),
+        ScriptedShard.ADMIN,
+        createHaltRequest(HaltRequest.Action.ON, HALT_CALL_ID));
     script.shard.setHalted(
         script.createRequester(),
+        ScriptedShard.ADMIN,
         new HaltRequest(1, 0, HaltRequest.Action.OFF_BY_TIME, new Halt(1, 0), Long.MAX_VALUE, ""));
     script.commitLog();
     ControlReplicatorTest.answerReleases(script);
@@ -392,6 +404,7 @@ class AdmissionTest {
     ScriptedShard script = createHaltedShard(0);
     script.shard.setHalted(
         script.createRequester(),
+        ScriptedShard.ADMIN,
         new HaltRequest(1, 0, HaltRequest.Action.OFF_BY_TIME, new Halt(1, 0), 0, ""));
 
     assertThat(script.takeConfirmedReplies().toString())
@@ -411,6 +424,7 @@ class AdmissionTest {
       script.advanceTime(10);
       script.shard.setHalted(
           script.createRequester(),
+          ScriptedShard.ADMIN,
           new HaltRequest(1, 0, HaltRequest.Action.OFF_BY_TIME, new Halt(1, 0), issuedNs, ""));
       script.commitLog();
     }
@@ -433,7 +447,7 @@ class AdmissionTest {
 
   private static void assertHaltsAfterRequest(
       ScriptedShard script, HaltRequest request, Halt... expectedHalts) {
-    script.shard.setHalted(script.createRequester(), request);
+    script.shard.setHalted(script.createRequester(), ScriptedShard.ADMIN, request);
     script.commitLog();
     ControlReplicatorTest.answerReleases(script);
     assertThat(script.takeMessages(CLIENT))
@@ -446,6 +460,7 @@ class AdmissionTest {
     ScriptedShard script = new ScriptedShard().electLeader();
     script.shard.setHalted(
         script.createRequester(),
+        ScriptedShard.ADMIN,
         new HaltRequest(1, 0, HaltRequest.Action.ON, new Halt(1, 0), 0, ""));
     script.commitLog();
     ControlReplicatorTest.answerReleases(script);

@@ -70,7 +70,7 @@ class ControlReplicatorTest {
     script.advanceTime(3_000);
 
     assertThat(takeHaltReply())
-        .isEqualTo(new HaltReply(1, List.of(new Halt(-1, 1)), List.of(), 1, false));
+        .isEqualTo(new HaltReply(1, List.of(new Halt(-1, 1)), List.of(), 1, false, List.of()));
   }
 
   @Test
@@ -116,6 +116,7 @@ class ControlReplicatorTest {
   private void haltAllAccounts() {
     script.shard.setHalted(
         script.createRequester(),
+        ScriptedShard.ADMIN,
         new HaltRequest(1, 0, HaltRequest.Action.ON, new Halt(-1, 0), 0, ""));
     script.commitLog();
     script.advanceTime(1);

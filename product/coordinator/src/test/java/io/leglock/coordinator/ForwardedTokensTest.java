@@ -14,25 +14,25 @@ class ForwardedTokensTest {
 
   @Test
   void cachedCheckCoversOnlyItsNameAndAccount() {
-    assertThat(tokens.allowsAccount("desk", 1)).isFalse();
+    assertThat(tokens.mayTrade("desk", 1)).isFalse();
     tokens.addToken("secret", createPolicy("secret", 1));
 
-    assertThat(tokens.allowsAccount("desk", 1)).isTrue();
-    assertThat(tokens.allowsAccount("desk", 2)).isFalse();
-    assertThat(tokens.allowsAccount("other", 1)).isFalse();
+    assertThat(tokens.mayTrade("desk", 1)).isTrue();
+    assertThat(tokens.mayTrade("desk", 2)).isFalse();
+    assertThat(tokens.mayTrade("other", 1)).isFalse();
   }
 
   @Test
   void newPolicyEndsCachedChecks() {
     tokens.addToken("secret", createPolicy("secret", 1));
-    assertThat(tokens.allowsAccount("desk", 1)).isTrue();
+    assertThat(tokens.mayTrade("desk", 1)).isTrue();
 
     tokens.applyPolicy(createPolicy("secret", 2));
-    assertThat(tokens.allowsAccount("desk", 1)).isFalse();
-    assertThat(tokens.allowsAccount("desk", 2)).isTrue();
+    assertThat(tokens.mayTrade("desk", 1)).isFalse();
+    assertThat(tokens.mayTrade("desk", 2)).isTrue();
 
     tokens.applyPolicy(createPolicy("new-secret-of-the-same-name", 2));
-    assertThat(tokens.allowsAccount("desk", 2)).isFalse();
+    assertThat(tokens.mayTrade("desk", 2)).isFalse();
   }
 
   private static AccessPolicy createPolicy(String token, int account) {

@@ -159,6 +159,7 @@ class HistoryIdTest {
     for (int index = 0; index < haltCount; index++) {
       script.shard.setHalted(
           script.createRequester(),
+          ScriptedShard.ADMIN,
           new HaltRequest(1, 0, HaltRequest.Action.ON, new Halt(1, 0), 0, "risk"));
       script.commitLog();
     }

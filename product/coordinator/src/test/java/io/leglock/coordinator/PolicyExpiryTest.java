@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.access.Role;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.client.ErrorCode;
@@ -32,7 +33,7 @@ class PolicyExpiryTest {
     script.lane.policy =
         new AccessPolicy(
             Map.of(
-                AccessPolicy.hashToken("secret"), new Grant("service-G0", List.of(), false, true),
+                AccessPolicy.hashToken("secret"), new Grant("service-G0", List.of(), Role.GATEWAY),
                 AccessPolicy.hashToken("trader"),
                     new Grant("desk", List.of(new AccountRange(1, 1)), false)),
             List.of());

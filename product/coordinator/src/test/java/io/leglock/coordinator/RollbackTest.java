@@ -70,7 +70,9 @@ class RollbackTest {
           1,
           () ->
               script.shard.setHalted(
-                  script.createRequester(), new HaltRequest(1, 0, action, new Halt(1, 1), 0, "")));
+                  script.createRequester(),
+                  ScriptedShard.ADMIN,
+                  new HaltRequest(1, 0, action, new Halt(1, 1), 0, "")));
     }
   }
 

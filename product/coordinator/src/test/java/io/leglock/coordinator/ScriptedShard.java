@@ -7,6 +7,8 @@ import io.leglock.consensus.ReplicaHost;
 import io.leglock.consensus.ReplicatedStateMachine;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountLimits;
+import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.access.Role;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.ShardStatus;
@@ -60,6 +62,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
   static final int VENUE_COUNT = 3;
   static final Address CLIENT = Address.ofClient(0);
   static final long MILLISECOND_NS = 1_000_000;
+  static final Grant ADMIN = new Grant("admin", List.of(), Role.ADMIN);
   static final Submitter SUBMITTER = new Submitter("desk", 7);
   static final Provenance PROVENANCE = new Provenance(1_800_000_000_000L, SUBMITTER);
 

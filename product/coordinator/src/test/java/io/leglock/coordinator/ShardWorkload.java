@@ -4,6 +4,7 @@ import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountLimits;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.access.Role;
 import io.leglock.protocol.credit.CreditLimit;
 import io.leglock.protocol.feed.AccountSet;
 import io.leglock.protocol.group.Catalog;
@@ -72,7 +73,7 @@ final class ShardWorkload {
     catalog = markets.getCatalog();
     Map<String, Grant> grants = new HashMap<>();
     grants.put(
-        AccessPolicy.hashToken(GATEWAY_TOKEN), new Grant("service-G0", List.of(), false, true));
+        AccessPolicy.hashToken(GATEWAY_TOKEN), new Grant("service-G0", List.of(), Role.GATEWAY));
     for (int index = 0; index < ACCOUNT_COUNT; index++) {
       AccountRange range = new AccountRange(firstIndex + index, firstIndex + index);
       grants.put(

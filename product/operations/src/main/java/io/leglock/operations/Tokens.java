@@ -2,6 +2,7 @@ package io.leglock.operations;
 
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.access.Role;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.runtime.config.AccountRanges;
 import io.leglock.runtime.config.AtomicFiles;
@@ -60,8 +61,7 @@ public final class Tokens {
   static TokenConfig createServiceEntry(ProcessConfig process, String token) {
     String name = getServiceTokenName(process);
     return process.isGateway()
-        ? new TokenConfig(
-            name, AccessPolicy.hashToken(token), List.of(), /* admin= */ false, /* gateway= */ true)
+        ? TokenConfig.ofRole(name, AccessPolicy.hashToken(token), List.of(), Role.GATEWAY)
         : createAdminEntry(name, token);
   }
 

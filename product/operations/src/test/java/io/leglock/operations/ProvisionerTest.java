@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.access.Role;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterConfig;
@@ -98,7 +99,7 @@ class ProvisionerTest {
     assertThat(bundle.findStatusToken("V00")).isEqualTo(directory.findStatusToken("V00"));
     assertThat(bundle.getKeyFile("G1")).exists();
     assertThat(config.toAccessPolicy(Markets.NUMBERED).findGrant(bundle.readServiceToken("G1")))
-        .isEqualTo(new Grant("service-G1", List.of(), /* admin= */ false, /* gateway= */ true));
+        .isEqualTo(new Grant("service-G1", List.of(), Role.GATEWAY));
   }
 
   @Test

@@ -103,6 +103,10 @@ final class CliCluster implements AutoCloseable {
 
   /** Sends a POST, or a GET if {@code body} is null. A null {@code token} sends no header. */
   Response sendRequest(String node, String token, String path, String body) {
+    return sendRequest(node, token, body == null ? "GET" : "POST", path, body);
+  }
+
+  Response sendRequest(String node, String token, String method, String path, String body) {
     ClusterConfig config = directory.readConfig();
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(config.getHttpUrl(config.getProcess(node)) + path))
@@ -113,7 +117,9 @@ final class CliCluster implements AutoCloseable {
     if (body != null) {
       request
           .header("Content-Type", "application/json")
-          .POST(HttpRequest.BodyPublishers.ofString(body));
+          .method(method, HttpRequest.BodyPublishers.ofString(body));
+    } else {
+      request.method(method, HttpRequest.BodyPublishers.noBody());
     }
     HttpResponse<String> response =
         http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
@@ -130,11 +136,15 @@ final class CliCluster implements AutoCloseable {
 
   /** Repeats a request while it is refused or its result is unknown, as a client must. */
   Response sendUntilAnswered(String node, String token, String path, String body) {
+    return sendUntilAnswered(node, token, body == null ? "GET" : "POST", path, body);
+  }
+
+  Response sendUntilAnswered(String node, String token, String method, String path, String body) {
     AtomicReference<Response> response = new AtomicReference<>();
     Polling.waitUntilClear(
         TIMEOUT,
         () -> {
-          response.set(sendRequest(node, token, path, body));
+          response.set(sendRequest(node, token, method, path, body));
           return Set.of(429, 503, 504).contains(response.get().statusCode())
               ? response.toString()
               : null;

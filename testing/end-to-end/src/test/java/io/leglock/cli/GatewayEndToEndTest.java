@@ -144,7 +144,7 @@ class GatewayEndToEndTest {
                     .join()
                     .errorCode())
             .isEqualTo(ErrorCode.FORBIDDEN);
-        assertThatThrownBy(client.haltTradingOnBehalfOf(caller, 7, null)::join)
+        assertThatThrownBy(client.haltTradingOnBehalfOf(caller, 8, null)::join)
             .hasMessageContaining("FORBIDDEN");
       }
       assertThat(client.trySubmit(group, Duration.ofMillis(200)).join().outcome()).isNull();

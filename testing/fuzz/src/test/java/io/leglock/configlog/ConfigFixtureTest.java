@@ -3,6 +3,7 @@ package io.leglock.configlog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.formats.Fixtures;
+import io.leglock.protocol.access.Role;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ProcessConfig;
@@ -53,9 +54,7 @@ class ConfigFixtureTest {
         ConfigRecord.parseText("format 3", Fixtures.readText("stored-config-3-moving.txt"));
     ProcessConfig gateway =
         new ProcessConfig("G0", "127.0.0.1", 7200, 7201, 7202, "a", true, null, Map.of());
-    TokenConfig token =
-        new TokenConfig(
-            "service-G0", "d".repeat(64), List.of(), /* admin= */ false, /* gateway= */ true);
+    TokenConfig token = TokenConfig.ofRole("service-G0", "d".repeat(64), List.of(), Role.GATEWAY);
     ClusterConfig config =
         parent
             .config()

@@ -56,13 +56,6 @@ public record AccessPolicy(
     return grant != null && grant.admin();
   }
 
-  public String describeUncoveredAccount(Grant grant, int account) {
-    return "token \""
-        + grant.name()
-        + "\" does not cover account "
-        + markets.formatAccount(account);
-  }
-
   /** Returns the first entry of {@code limits} that covers {@code account}. */
   public AccountLimits getLimits(int account) {
     for (AccountLimits entry : limits) {

@@ -27,6 +27,8 @@ import io.leglock.protocol.message.client.PositionReply;
 import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.Redirect;
+import io.leglock.protocol.message.client.RefusalQuery;
+import io.leglock.protocol.message.client.RefusalReply;
 import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.StatusQuery;
 import io.leglock.protocol.message.client.StatusReply;
@@ -34,6 +36,8 @@ import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.SubmitReply;
 import io.leglock.protocol.message.client.TradeDateReply;
 import io.leglock.protocol.message.client.TradeDateRequest;
+import io.leglock.protocol.message.client.VenueStateQuery;
+import io.leglock.protocol.message.client.VenueStateReply;
 import io.leglock.protocol.message.client.WaiverReply;
 import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.client.Welcome;
@@ -131,6 +135,10 @@ public enum MessageType {
   WAIVER_REQUEST(48, 7, WaiverRequest::decode),
   WAIVER_REPLY(49, 7, WaiverReply::decode),
   FORWARDED_REQUEST(50, 7, ForwardedRequest::decode),
+  REFUSAL_QUERY(110, 7, RefusalQuery::decode),
+  REFUSAL_REPLY(111, 7, RefusalReply::decode),
+  VENUE_STATE_QUERY(112, 7, VenueStateQuery::decode),
+  VENUE_STATE_REPLY(113, 7, VenueStateReply::decode),
   WITNESS_QUERY(55, 7, WitnessQuery::decode),
   PATH_PROBE(90, 7, PathProbe::decode),
   PATH_ECHO(91, 7, PathEcho::decode),

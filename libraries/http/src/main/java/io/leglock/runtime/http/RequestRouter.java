@@ -139,7 +139,10 @@ final class RequestRouter {
     if (grant == null) {
       throw new ProblemException(ErrorCode.UNAUTHENTICATED, "the bearer token is unknown");
     }
-    if (route.access() != Route.Access.TOKEN && !isSubmission && !grant.admin()) {
+    if (grant.gateway()) {
+      throw new ProblemException(ErrorCode.FORBIDDEN, grant.describeRole("use " + route.path()));
+    }
+    if (route.access() == Route.Access.ADMIN_WITHOUT_LEASE && !grant.admin()) {
       throw new ProblemException(
           ErrorCode.FORBIDDEN,
           "token \"" + grant.name() + "\" is not an admin token, which " + route.path() + " needs");

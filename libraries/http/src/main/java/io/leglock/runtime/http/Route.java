@@ -28,7 +28,6 @@ public record Route(
     TOKEN,
     /** Uses the last known policy. The handler must check the lease, and then the token again. */
     TOKEN_WITHOUT_LEASE,
-    ADMIN,
     /** Uses the last known policy, so that an operator can inspect a node that has no quorum. */
     ADMIN_WITHOUT_LEASE
   }

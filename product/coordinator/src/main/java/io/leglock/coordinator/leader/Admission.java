@@ -53,6 +53,7 @@ final class Admission {
   private final CreditGate credit;
   private final RollbackDetector rollbackDetector;
   private final RefusalSender refusalSender;
+  private final RefusalRecorder refusalRecorder;
   private final FloodDetector floodDetector = new FloodDetector();
   private final StartScheduler scheduler;
   private final IntakeLimit intakeLimit;
@@ -90,6 +91,11 @@ final class Admission {
     this.credit = credit;
     this.rollbackDetector = rollbackDetector;
     this.refusalSender = new RefusalSender(context);
+    this.refusalRecorder = new RefusalRecorder(context, log);
+  }
+
+  RefusalRecorder getRefusalRecorder() {
+    return refusalRecorder;
   }
 
   void submitGroup(Requester requester, SubmitView submit) {
@@ -173,6 +179,7 @@ final class Admission {
   void poll() {
     floodDetector.poll(lane.getNowNs());
     scheduler.poll();
+    refusalRecorder.poll();
     if (intakeLimit.tryUpdateRate(lane.getNowNs())) {
       lane.sendToClients(new IntakeNotice(context.shard(), intakeLimit.getAccountIntervalNs()));
     }
@@ -202,6 +209,9 @@ final class Admission {
     StartQueue queue = refusal == null ? scheduler.findQueue(terms) : null;
     if (queue != null) {
       refusal = scheduler.requestEntry(queue);
+    }
+    if (refusal != null && !CreditGate.isShortage(refusal)) {
+      refusalRecorder.onRefusal(submit, refusal);
     }
     if (CreditGate.isShortage(refusal)) {
       awaitCredit(addWaitingSubmission(requester, submit), needsPermit);
@@ -266,6 +276,7 @@ final class Admission {
   }
 
   private void refuseSubmission(Submission submission, Refusal refusal) {
+    refusalRecorder.onRefusal(submission.submit, refusal);
     if (shouldLogAbort(submission.submit)) {
       beginSubmission(submission, /* isRefused= */ true);
     } else {

@@ -4,8 +4,11 @@ import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.Requester;
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.state.Command;
+import io.leglock.coordinator.state.ControlTable;
 import io.leglock.coordinator.state.HaltCalls;
 import io.leglock.coordinator.state.ShardState;
+import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.access.Role;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.HaltChange;
@@ -14,14 +17,25 @@ import io.leglock.protocol.message.client.HaltRequest;
 import java.util.List;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's view of the kill switches, as of the end of its log. An "off" identifies the halt that
  * it lifts, so a delayed or retried one cannot undo a later "on". A duplicate "on" changes nothing.
+ * A halt belongs to the highest role that set it, and no lower role lifts it.
  */
 final class KillSwitches {
   /** An ID that is further ahead is no shard's, and would make later IDs overflow. */
   private static final long MAX_HALT_ID_GAP = 1L << 20;
+
+  /** Above every ID that a recovery derives from the time, and far below an overflow. */
+  private static final long MAX_UNCHECKED_HALT_ID = 1L << 50;
+
+  /** No client sets this bit of a call ID, so a trader's call is never taken for another role's. */
+  private static final long TRADER_CALL_BIT = 1L << 61;
+
+  /** For each token of a trader or a reader, so that none can delay a halt by risk. */
+  private static final int MAX_REQUESTS_PER_SECOND = 200;
 
   private final int shard;
   private final LaneContext lane;
@@ -30,10 +44,12 @@ final class KillSwitches {
   private final ControlReplicator replicator;
   private final Int2ObjectHashMap<ActiveHalt> haltByAccount = new Int2ObjectHashMap<>();
   private final HaltCalls calls;
+  private final TokenRateLimit rateLimit =
+      new TokenRateLimit("kill switch requests", MAX_REQUESTS_PER_SECOND);
   private long lastHaltId;
 
   /** {@code haltedNs} is an upper bound on when the switch was last turned on. */
-  private record ActiveHalt(long haltId, long haltedNs) {
+  private record ActiveHalt(long haltId, long haltedNs, Role owner) {
     boolean isLiftedBy(HaltRequest request) {
       return request.action() == HaltRequest.Action.OFF_BY_ID
           ? haltId <= request.halt().haltId()
@@ -52,7 +68,10 @@ final class KillSwitches {
     calls.streamLiftedHalts().forEach(this::raiseLastHaltId);
     long lastHaltNs = state.getControls().timestampLastHalt(lane.getNowNs());
     for (Halt halt : state.getControls().listHalts()) {
-      haltByAccount.put(halt.account(), new ActiveHalt(halt.haltId(), lastHaltNs));
+      haltByAccount.put(
+          halt.account(),
+          new ActiveHalt(
+              halt.haltId(), lastHaltNs, state.getControls().getHaltOwner(halt.account())));
     }
   }
 
@@ -65,17 +84,25 @@ final class KillSwitches {
   /**
    * Logs any change of a switch, and replies once it is applied, and for "on" known to the venues.
    */
-  void setHalted(Requester requester, HaltRequest request) {
-    if (!log.hasCallbackCapacity()) {
-      requester.sendError(ErrorCode.OVERLOADED, "the shard's log is full");
+  void setHalted(Requester requester, Grant grant, HaltRequest request) {
+    Refusal refusal = findRefusal(grant, request);
+    if (refusal != null) {
+      requester.sendError(refusal.code(), refusal.detail());
       return;
     }
     int account = request.halt().account();
     ActiveHalt active = haltByAccount.get(account);
+    Halt call =
+        grant.role() == Role.TRADER && request.halt().haltId() > TRADER_CALL_BIT
+            ? new Halt(account, request.halt().haltId() | TRADER_CALL_BIT)
+            : request.halt();
     long assignedHaltId =
         switch (request.action()) {
-          case ON -> addHaltOnce(request, computeNextHaltId());
-          case READ -> Objects.requireNonNullElse(calls.findHaltId(request.halt()), 0L);
+          case ON -> addHaltOnce(request, call, computeNextHaltId(), grant.role());
+          case READ ->
+              grant.mayReadHalt(account)
+                  ? Objects.requireNonNullElse(calls.findHaltId(call), 0L)
+                  : 0;
           default -> 0;
         };
     switch (request.action()) {
@@ -83,7 +110,10 @@ final class KillSwitches {
       case ON_WITH_ID -> {
         if (!isLifted(request.halt())) {
           addHaltOnce(
-              request, Math.max(request.halt().haltId(), active == null ? 0 : active.haltId()));
+              request,
+              call,
+              Math.max(call.haltId(), active == null ? 0 : active.haltId()),
+              grant.role());
         }
       }
       case OFF_BY_ID, OFF_BY_TIME -> {
@@ -107,26 +137,64 @@ final class KillSwitches {
     if (request.action() == HaltRequest.Action.ON
         || request.action() == HaltRequest.Action.ON_WITH_ID) {
       replicator.replicateChange(
-          isStored -> sendReply(requester, request, assignedHaltId, isStored));
+          isStored -> sendReply(requester, grant, request, assignedHaltId, isStored));
     } else {
       log.runAfterApply(
-          () -> sendReply(requester, request, assignedHaltId, /* isConfirmed= */ true));
+          () -> sendReply(requester, grant, request, assignedHaltId, /* isConfirmed= */ true));
     }
   }
 
+  private @Nullable Refusal findRefusal(Grant grant, HaltRequest request) {
+    Refusal excess =
+        grant.role().isRateLimited() ? rateLimit.countRequest(grant, lane.getNowNs()) : null;
+    if (excess != null) {
+      return excess;
+    }
+    if (!log.hasCallbackCapacity()) {
+      return new Refusal(ErrorCode.OVERLOADED, "the shard's log is full");
+    }
+    HaltRequest.Action action = request.action();
+    ActiveHalt active = haltByAccount.get(request.halt().account());
+    if ((action == HaltRequest.Action.OFF_BY_ID || action == HaltRequest.Action.OFF_BY_TIME)
+        && active != null
+        && !grant.role().mayLiftHalt(active.owner())) {
+      return new Refusal(
+          ErrorCode.FORBIDDEN,
+          grant.describeRole("lift a halt that the role " + active.owner().formatName() + " set"));
+    }
+    long haltId = request.halt().haltId();
+    long maxHaltId = Math.max(MAX_UNCHECKED_HALT_ID, lastHaltId + MAX_HALT_ID_GAP);
+    return action != HaltRequest.Action.ON
+            && !action.isRead()
+            && !grant.admin()
+            && haltId > maxHaltId
+        ? new Refusal(ErrorCode.INVALID, "haltId " + haltId + " is outside 0 to " + maxHaltId)
+        : null;
+  }
+
   private void sendReply(
-      Requester requester, HaltRequest request, long assignedHaltId, boolean isConfirmed) {
+      Requester requester,
+      Grant grant,
+      HaltRequest request,
+      long assignedHaltId,
+      boolean isConfirmed) {
+    ControlTable controls = state.getControls();
     List<HaltChange> history =
         request.action() == HaltRequest.Action.READ_HISTORY
-            ? state.getControls().getHaltHistory().listChanges()
+            ? controls.getHaltHistory().listChanges()
             : List.of();
     requester.sendReply(
         new HaltReply(
             request.requestId(),
-            state.getControls().listHalts(),
-            history,
+            controls.listHalts().stream()
+                .filter(halt -> grant.mayReadHalt(halt.account()))
+                .toList(),
+            history.stream().filter(change -> grant.mayReadHalt(change.account())).toList(),
             assignedHaltId,
-            isConfirmed));
+            isConfirmed,
+            controls.listHaltOwners().stream()
+                .filter(owner -> grant.mayReadHalt(owner.account()))
+                .toList()));
   }
 
   /** No two shards assign the same ID, so the highest that a call gets is that of no other call. */
@@ -135,14 +203,13 @@ final class KillSwitches {
   }
 
   /** Returns {@code haltId}, or for a duplicate the ID that its first attempt got. */
-  private long addHaltOnce(HaltRequest request, long haltId) {
-    Halt call = request.halt();
+  private long addHaltOnce(HaltRequest request, Halt call, long haltId, Role role) {
     Long firstHaltId = calls.findHaltId(call);
     if (firstHaltId != null) {
       return firstHaltId;
     }
     boolean wasOff = !haltByAccount.containsKey(call.account());
-    addHalt(call.account(), haltId);
+    addHalt(call.account(), haltId, role);
     if (request.action() == HaltRequest.Action.ON || wasOff) {
       log.append(new Command.RecordHaltChange(call.account(), true, request.author()));
     }
@@ -183,9 +250,11 @@ final class KillSwitches {
                     && lifted.haltId() <= lastHaltId);
   }
 
-  private void addHalt(int account, long haltId) {
+  private void addHalt(int account, long haltId, Role role) {
+    ActiveHalt active = haltByAccount.get(account);
+    Role owner = active == null || role.mayLiftHalt(active.owner()) ? role : active.owner();
     lastHaltId = Math.max(lastHaltId, haltId);
-    haltByAccount.put(account, new ActiveHalt(haltId, lane.getNowNs()));
-    log.append(new Command.SetHalted(account, true, haltId));
+    haltByAccount.put(account, new ActiveHalt(haltId, lane.getNowNs(), owner));
+    log.append(new Command.SetHalted(account, true, haltId, owner));
   }
 }

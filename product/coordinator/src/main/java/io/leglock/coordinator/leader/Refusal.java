@@ -17,6 +17,12 @@ record Refusal(ErrorCode code, String detail, String cause, int venue) {
     this(code, detail, code.name());
   }
 
+  /** A RATE_LIMITED with a cause of its own is the sharing of an overloaded resource. */
+  boolean isByAccountLimit() {
+    return code == ErrorCode.LIMIT_EXCEEDED
+        || (code == ErrorCode.RATE_LIMITED && cause.equals(code.name()));
+  }
+
   Refusal atVenue(int venueIndex) {
     return new Refusal(code, detail, cause, venueIndex);
   }

@@ -11,6 +11,7 @@ import io.leglock.coordinator.session.Watermarks;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.GroupListener;
 import io.leglock.coordinator.state.OpenGroup;
+import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.LoggedConfig;
 import io.leglock.protocol.group.AbortCode;
@@ -23,6 +24,7 @@ import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.SubmitView;
 import io.leglock.protocol.message.client.TradeDateRequest;
+import io.leglock.protocol.message.client.VenueStateReply;
 import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.commit.Accept;
 import io.leglock.protocol.message.commit.Forgotten;
@@ -39,6 +41,7 @@ import io.leglock.protocol.message.replica.RatePermitRequest;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.VenueTiming;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -316,8 +319,23 @@ public final class ShardLeader implements GroupListener {
     readLinearizably(requester, () -> admission.sendPosition(requester));
   }
 
-  public void setHalted(Requester requester, HaltRequest request) {
-    killSwitches.setHalted(requester, request);
+  public void setHalted(Requester requester, Grant grant, HaltRequest request) {
+    killSwitches.setHalted(requester, grant, request);
+  }
+
+  public void listRefusals(Requester requester, Grant grant, int account) {
+    admission.getRefusalRecorder().listRefusals(requester, grant, account);
+  }
+
+  public void readVenueStates(Requester requester) {
+    List<Integer> availableVenues = new ArrayList<>();
+    for (int venue = 0; venue < lane.getTopology().catalog().venueCount(); venue++) {
+      VenueLink link = venueLinks.findLink(venue);
+      if (link != null && link.isAvailable()) {
+        availableVenues.add(venue);
+      }
+    }
+    requester.sendReply(new VenueStateReply(requester.requestId(), availableVenues));
   }
 
   public void waiveVenues(Requester requester, WaiverRequest request) {

@@ -1,5 +1,6 @@
 package io.leglock.coordinator.state;
 
+import io.leglock.protocol.access.Role;
 import io.leglock.protocol.cluster.LoggedConfig;
 import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.cluster.TradeDateChange;
@@ -16,6 +17,7 @@ import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.client.Halt;
+import io.leglock.protocol.message.client.LimitRefusal;
 import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.SubmitView;
 import io.leglock.protocol.message.session.ShardProgress;
@@ -60,7 +62,11 @@ public sealed interface Command extends Encodable {
       case JoinBallot.CODE ->
           new JoinBallot(in.readLong(), Ballot.decode(in), in.readNullable(Verdict::decode));
       case SetHalted.VERSION_1_CODE -> new SetHalted(in.readOptionalIndex(), in.readBoolean(), 0);
-      case SetHalted.CODE -> new SetHalted(in.readOptionalIndex(), in.readBoolean(), in.readLong());
+      case SetHalted.ADMIN_CODE ->
+          new SetHalted(in.readOptionalIndex(), in.readBoolean(), in.readLong());
+      case SetHalted.CODE ->
+          new SetHalted(
+              in.readOptionalIndex(), in.readBoolean(), in.readLong(), in.readEnum(Role.values()));
       case SkipSequences.CODE -> new SkipSequences(in.readLong());
       case Recover.VERSION_2_CODE ->
           new Recover(in.readLong(), RecoveryChange.decodeWithoutHistory(in), in.readLong());
@@ -79,6 +85,7 @@ public sealed interface Command extends Encodable {
       case ChangeTradeDate.CODE -> new ChangeTradeDate(TradeDateChange.decode(in));
       case RecordHaltChange.CODE ->
           new RecordHaltChange(in.readOptionalIndex(), in.readBoolean(), in.readString());
+      case RecordRefusal.CODE -> new RecordRefusal(LimitRefusal.decode(in));
       case RecordHaltCall.CODE -> new RecordHaltCall(Halt.decode(in));
       case SetConfigVersion.CODE -> new SetConfigVersion(LoggedConfig.decode(in));
       case TransferCredit.CODE ->
@@ -511,18 +518,27 @@ public sealed interface Command extends Encodable {
   }
 
   /** Sets the kill switch of {@code account}, or of {@link ShardState#ALL_ACCOUNTS}. */
-  record SetHalted(int account, boolean halted, long haltId) implements Change {
+  record SetHalted(int account, boolean halted, long haltId, Role owner) implements Change {
     private static final int VERSION_1_CODE = 6;
-    private static final int CODE = 12;
+    private static final int ADMIN_CODE = 12;
+    private static final int CODE = 70;
+
+    public SetHalted(int account, boolean halted, long haltId) {
+      this(account, halted, haltId, Role.ADMIN);
+    }
 
     @Override
     public void applyTo(ShardState state, int term) {
-      state.getControls().setHalted(account, halted, haltId);
+      state.getControls().setHalted(account, halted, haltId, owner);
     }
 
     @Override
     public void encode(Encoder out) {
-      out.writeInt(CODE).writeOptionalIndex(account).writeBoolean(halted).writeLong(haltId);
+      out.writeInt(owner == Role.ADMIN ? ADMIN_CODE : CODE);
+      out.writeOptionalIndex(account).writeBoolean(halted).writeLong(haltId);
+      if (owner != Role.ADMIN) {
+        out.writeEnum(owner);
+      }
     }
   }
 
@@ -538,6 +554,21 @@ public sealed interface Command extends Encodable {
     @Override
     public void encode(Encoder out) {
       out.writeInt(CODE).write(change);
+    }
+  }
+
+  /** Adds {@code refusal} to the {@link RefusalTable}. */
+  record RecordRefusal(LimitRefusal refusal) implements Change {
+    private static final int CODE = 71;
+
+    @Override
+    public void applyTo(ShardState state, int term) {
+      state.getControls().refusals.addRefusal(refusal);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.writeInt(CODE).write(refusal);
     }
   }
 

@@ -1,9 +1,11 @@
 package io.leglock.coordinator.state;
 
+import io.leglock.protocol.access.Role;
 import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.HaltChange;
+import io.leglock.protocol.message.client.HaltOwner;
 import io.leglock.protocol.message.client.HistoryPath;
 import io.leglock.protocol.message.client.ShardControls;
 import io.leglock.storage.archive.ShardArchive;
@@ -16,13 +18,17 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** What operators set in a {@link ShardState}: the kill switches and the trade dates. */
+/**
+ * What operators set in a {@link ShardState}: the kill switches and the trade dates, and what their
+ * limits have refused.
+ */
 public final class ControlTable {
   private final ShardState state;
   private final ShardArchive archive;
   private final Map<Integer, Long> changeSequenceByEpochDay = new HashMap<>();
 
   final SortedMap<Integer, Halt> haltByAccount = new TreeMap<>();
+  final SortedMap<Integer, HaltOwner> haltOwnerByAccount = new TreeMap<>();
   long lastHaltId;
   @Nullable Long lastHaltNs;
   HaltHistory haltHistory = new HaltHistory();
@@ -30,6 +36,7 @@ public final class ControlTable {
   ControlEntries haltEntries = new ControlEntries();
   TradeDateTable tradeDates = new TradeDateTable();
   ControlEntries closeEntries = new ControlEntries();
+  RefusalTable refusals = new RefusalTable();
 
   /** The shard's next sequence number in the last restored snapshot. */
   long snapshotSequence;
@@ -39,7 +46,12 @@ public final class ControlTable {
     this.archive = archive;
   }
 
-  void setHalted(int account, boolean halted, long haltId) {
+  void setHalted(int account, boolean halted, long haltId, Role owner) {
+    if (halted && owner != Role.ADMIN) {
+      haltOwnerByAccount.put(account, new HaltOwner(account, owner));
+    } else {
+      haltOwnerByAccount.remove(account);
+    }
     haltEntries.recordChange(account, halted, state.history.getEntryNumber());
     if (halted) {
       haltByAccount.put(account, new Halt(account, haltId));
@@ -52,7 +64,7 @@ public final class ControlTable {
 
   /** The time as an ID is above those of the lost history, so no earlier "off" applies. */
   void restoreHalt(int account) {
-    setHalted(account, true, Math.max(lastHaltId + 1, state.clock.entryTimeMs));
+    setHalted(account, true, Math.max(lastHaltId + 1, state.clock.entryTimeMs), Role.ADMIN);
   }
 
   void recordHaltChange(int account, boolean halted, String author) {
@@ -69,8 +81,21 @@ public final class ControlTable {
     return List.copyOf(haltByAccount.values());
   }
 
+  public List<HaltOwner> listHaltOwners() {
+    return List.copyOf(haltOwnerByAccount.values());
+  }
+
+  public Role getHaltOwner(int account) {
+    HaltOwner owner = haltOwnerByAccount.get(account);
+    return owner == null ? Role.ADMIN : owner.role();
+  }
+
   public HaltHistory getHaltHistory() {
     return haltHistory;
+  }
+
+  public RefusalTable getRefusals() {
+    return refusals;
   }
 
   public HaltCalls copyHaltCalls() {
@@ -161,7 +186,7 @@ public final class ControlTable {
     accounts.removeIf(
         account ->
             account == ShardState.ALL_ACCOUNTS || !haltEntries.isShared(account, sharedCount));
-    accounts.forEach(account -> setHalted(account, false, 0));
+    accounts.forEach(account -> setHalted(account, false, 0, Role.ADMIN));
     Set<Integer> epochDays =
         new TreeSet<>(new ShardControls(List.of(), listTradeDates()).listClosedEpochDays());
     epochDays.removeAll(backupControls.listClosedEpochDays());

@@ -5,6 +5,7 @@ import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.client.Halt;
+import io.leglock.protocol.message.client.HaltOwner;
 import io.leglock.storage.archive.ArchivePrefix;
 import io.leglock.storage.archive.ShardArchive;
 import java.util.Arrays;
@@ -43,6 +44,7 @@ public final class SnapshotCodec {
     out.write(controls.haltHistory).writeLong(state.feedOffset).write(groups.completedGroups);
     out.write(controls.haltCalls).write(state.history);
     out.write(controls.haltEntries).write(controls.closeEntries);
+    out.writeList(controls.listHaltOwners()).write(controls.refusals);
     return out.writeBoolean(state.hasAddedWitness).write(state.loggedConfig).toByteArray();
   }
 
@@ -118,6 +120,12 @@ public final class SnapshotCodec {
     state.history = version >= 6 ? ShardHistory.decode(in) : new ShardHistory();
     controls.haltEntries = version >= 6 ? ControlEntries.decode(in) : new ControlEntries();
     controls.closeEntries = version >= 6 ? ControlEntries.decode(in) : new ControlEntries();
+    controls.haltOwnerByAccount.clear();
+    if (version >= 7) {
+      in.readList(HaltOwner::decode)
+          .forEach(owner -> controls.haltOwnerByAccount.put(owner.account(), owner));
+    }
+    controls.refusals = version >= 7 ? RefusalTable.decode(in) : new RefusalTable();
     state.hasAddedWitness = version >= 6 && in.readBoolean();
     state.loggedConfig = version >= 7 ? LoggedConfig.decode(in) : LoggedConfig.NONE;
   }

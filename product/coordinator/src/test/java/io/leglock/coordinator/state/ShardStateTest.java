@@ -3,6 +3,7 @@ package io.leglock.coordinator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leglock.protocol.access.Role;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.AbortCode;
@@ -17,7 +18,10 @@ import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Halt;
+import io.leglock.protocol.message.client.HaltChange;
+import io.leglock.protocol.message.client.LimitRefusal;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Ballot;
 import io.leglock.storage.archive.ArchiveStore;
@@ -87,6 +91,60 @@ class ShardStateTest {
         .isEqualTo(3);
     assertThat(restored.getControls().getLastHaltId()).isEqualTo(3);
     assertThat(restored.encodeSnapshot()).isEqualTo(state.encodeSnapshot());
+  }
+
+  @Test
+  void snapshotKeepsHaltOwnersAndRefusals() {
+    applyCommands(
+        1,
+        new Command.SetHalted(1, true, 1, Role.TRADER),
+        new Command.SetHalted(2, true, 2),
+        createRefusal(1, 5));
+
+    ShardState restored = new ShardState(archive, 4, new Metrics());
+    restored.restoreSnapshot(state.encodeSnapshot());
+
+    assertThat(restored.getControls().getHaltOwner(1)).isEqualTo(Role.TRADER);
+    assertThat(restored.getControls().getHaltOwner(2)).isEqualTo(Role.ADMIN);
+    assertThat(restored.getControls().getRefusals().listRefusals(account -> true))
+        .containsExactly(createRefusal(1, 5).refusal());
+  }
+
+  @Test
+  void floodOfOneAccountEvictsOnlyItsOwnRefusals() {
+    RefusalTable refusals = state.getControls().getRefusals();
+    int otherCount = RefusalTable.MAX_RECORD_COUNT - 10;
+    for (int index = 0; index < 1_000; index++) {
+      applyCommands(1, createRefusal(0, index));
+    }
+    assertThat(refusals.listRefusals(account -> true))
+        .hasSize(RefusalTable.MAX_RECORDS_PER_ACCOUNT);
+    for (int account = 1; account <= otherCount; account++) {
+      applyCommands(1, createRefusal(account, 0), createRefusal(0, 1_000 + account));
+    }
+
+    assertThat(refusals.listRefusals(account -> account != 0)).hasSize(otherCount);
+    assertThat(refusals.listRefusals(account -> account == 0))
+        .hasSize(10)
+        .endsWith(createRefusal(0, 1_000 + otherCount).refusal());
+  }
+
+  @Test
+  void floodOfOneAuthorEvictsOnlyItsOwnHaltChanges() {
+    applyCommands(1, new Command.RecordHaltChange(2, true, "risk"));
+    for (int index = 0; index < 10_010; index++) {
+      applyCommands(1, new Command.RecordHaltChange(1, index % 2 == 0, "desk"));
+    }
+
+    List<HaltChange> changes = state.getControls().getHaltHistory().listChanges();
+    assertThat(changes).hasSize(10_000);
+    assertThat(changes.get(0).author()).isEqualTo("risk");
+  }
+
+  private static Command.RecordRefusal createRefusal(int account, long unixTimeMs) {
+    return new Command.RecordRefusal(
+        new LimitRefusal(
+            new GroupId(account, "a"), ErrorCode.LIMIT_EXCEEDED, "detail", "desk", unixTimeMs, 1));
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.leglock.client.ClientActor;
 import io.leglock.client.ClientSettings;
 import io.leglock.client.RequestForwarder;
 import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.access.Permission;
 import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
@@ -11,21 +12,21 @@ import io.leglock.protocol.actor.ConnectionRefusal;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.Catalog;
-import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.GroupView;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.client.CallAuthorizer;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Hello;
 import io.leglock.protocol.message.client.LeaderNotice;
 import io.leglock.protocol.message.client.MarketTableQuery;
 import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.StatusQuery;
 import io.leglock.protocol.message.client.SubmitView;
-import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.client.Welcome;
 import io.leglock.protocol.metrics.Metrics;
 import java.util.ArrayList;
@@ -200,7 +201,7 @@ public final class GatewayActor implements Actor {
     if (!hasLease(nowNs)) {
       Catalog.validateShape(group);
       // The grant and the markets may be outdated, so they are no reason for a final error.
-      if (session.grant.allowsAccount(group.id().account())) {
+      if (session.grant.mayTrade(group.id().account())) {
         forwarder.forwardLookup(session.connection, submit, nowNs);
       } else {
         sendError(session.client, submit, ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
@@ -209,10 +210,11 @@ public final class GatewayActor implements Actor {
     }
     topology.catalog().validateGroup(group);
     policy.markets().validateDefinitions(group);
-    if (!isAccountAllowed(session, submit, group.id())) {
-      return;
-    }
-    if (nameLength > 0 && !session.grant.admin()) {
+    String denial =
+        session.grant.findDenial(Permission.TRADE, group.getAccount(), policy.markets());
+    if (denial != null) {
+      sendError(session.client, submit, ErrorCode.FORBIDDEN, denial);
+    } else if (nameLength > 0 && !session.grant.admin()) {
       sendError(session.client, submit, ErrorCode.FORBIDDEN, session.grant.describeForbiddenName());
     } else {
       forwarder.forwardSubmit(session.connection, submit, nowNs);
@@ -227,33 +229,22 @@ public final class GatewayActor implements Actor {
     }
     if (!hasLease(nowNs)) {
       sendError(session.client, request, ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
+      return;
+    }
+    if (request instanceof StatusQuery query) {
+      topology.catalog().validateId(query.id());
+    } else if (request instanceof HaltRequest halt) {
+      halt.validateFields(policy.markets());
+    }
+    String denial = CallAuthorizer.findDenial(session.grant, request, policy.markets());
+    if (denial != null) {
+      sendError(session.client, request, ErrorCode.FORBIDDEN, denial);
     } else if (request instanceof MarketTableQuery query) {
       network.send(
           session.client, query.createReply(policy.markets(), topology.version(), session.grant));
-    } else if (request instanceof StatusQuery query) {
-      topology.catalog().validateId(query.id());
-      if (isAccountAllowed(session, request, query.id())) {
-        forwarder.forwardCall(session.connection, request, nowNs);
-      }
-    } else if (request instanceof TradeDateRequest || session.grant.mayForward()) {
-      forwarder.forwardCall(session.connection, request, nowNs);
     } else {
-      sendError(
-          session.client, request, ErrorCode.FORBIDDEN, session.grant.describeMissingAdminRight());
+      forwarder.forwardCall(session.connection, request, nowNs);
     }
-  }
-
-  /** Rejects {@code request} if it returns false. */
-  private boolean isAccountAllowed(TraderSession session, ClientRequest request, GroupKey id) {
-    boolean isAllowed = session.grant.allowsAccount(id.account());
-    if (!isAllowed) {
-      sendError(
-          session.client,
-          request,
-          ErrorCode.FORBIDDEN,
-          policy.describeUncoveredAccount(session.grant, id.account()));
-    }
-    return isAllowed;
   }
 
   private int countUnreachableShards(long nowNs) {

@@ -11,6 +11,7 @@ import io.leglock.gateway.LeaseWaiter;
 import io.leglock.gateway.LocalOutcomes;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.access.Permission;
 import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
@@ -112,6 +113,14 @@ final class ListService {
               ? rejectAccount(list, ErrorCode.INVALID, String.valueOf(e.getMessage()))
               : rejectMessage(list, ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON));
     }
+    // A token of another account gets its error from runRequest, after the fields are checked.
+    String denial = grant.findDenial(Permission.TRADE, id.account(), getMarkets());
+    if (denial != null && grant.mayRead(id.account())) {
+      return completedFuture(
+          settings.accessPolicy().hasLease()
+              ? rejectAccount(list, ErrorCode.FORBIDDEN, denial)
+              : rejectMessage(list, ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON));
+    }
     return openRequests.trackRequest(
         id, () -> submitOrders(id, parsed, list, tags, arrivalNs, eventLoop));
   }
@@ -171,7 +180,7 @@ final class ListService {
                                 })))
         .thenCompose(
             result ->
-                grant.allowsAccount(id.account())
+                grant.mayRead(id.account())
                     ? settings.localOutcomes().verifyRefusal(result)
                     : completedFuture(result))
         .thenComposeAsync(
@@ -269,7 +278,7 @@ final class ListService {
     if (!settings.accessPolicy().hasLease()) {
       return createError(id, ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
     }
-    if (!isGrantCurrent.getAsBoolean() || !grant.allowsAccount(id.account())) {
+    if (!isGrantCurrent.getAsBoolean() || !grant.mayRead(id.account())) {
       return createError(
           id,
           ErrorCode.FORBIDDEN,

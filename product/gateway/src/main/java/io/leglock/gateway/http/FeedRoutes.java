@@ -6,6 +6,7 @@ import io.leglock.client.LeglockClient;
 import io.leglock.gateway.json.GroupJson;
 import io.leglock.gateway.stream.EventLoopFeeds;
 import io.leglock.gateway.stream.FeedHub;
+import io.leglock.protocol.access.Permission;
 import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.feed.AccountSet;
 import io.leglock.protocol.feed.FeedFilter;
@@ -120,7 +121,8 @@ final class FeedRoutes {
             .findParameter("account")
             .map(
                 name ->
-                    AccountSet.ofAccount(TradingRoutes.parseAccount(policy, request.grant, name)))
+                    AccountSet.ofAccount(
+                        Authorization.parseAccount(policy, request.grant, Permission.READ, name)))
             .orElseGet(() -> AccountSet.of(request.grant.accounts()));
     return FeedFilter.of(
             request

@@ -46,8 +46,11 @@ public final class HttpGateway {
     Executor workers = server.getWorkers();
     List<Route> routes =
         new ArrayList<>(
-            new TradingRoutes(client, node.accessPolicy(), localOutcomes, workers, node.metrics())
+            new TradingRoutes(client, node.accessPolicy(), localOutcomes, node.metrics())
                 .listRoutes());
+    routes.addAll(new KillSwitchRoutes(client, node.accessPolicy(), workers).listRoutes());
+    routes.addAll(new LimitRoutes(client, node.accessPolicy(), workers).listRoutes());
+    routes.addAll(new MarketRoutes(client, node.accessPolicy(), workers).listRoutes());
     routes.addAll(new FeedRoutes(feedHub, node.accessPolicy(), workers).listRoutes());
     routes.addAll(
         new MonitoringRoutes(node, shardStatuses, workers)

@@ -1,18 +1,16 @@
 package io.leglock.gateway.http;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import io.leglock.client.Caller;
 import io.leglock.client.ClientSettings;
 import io.leglock.client.GroupResult;
 import io.leglock.client.GroupStatus;
-import io.leglock.client.HaltList;
 import io.leglock.client.LeglockClient;
-import io.leglock.client.UnconfirmedHaltException;
 import io.leglock.gateway.LeaseWaiter;
 import io.leglock.gateway.LocalOutcomes;
 import io.leglock.gateway.json.GroupJson;
 import io.leglock.gateway.json.GroupRequest;
 import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.access.Permission;
 import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
@@ -21,8 +19,6 @@ import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ErrorCode;
-import io.leglock.protocol.message.client.Halt;
-import io.leglock.protocol.message.client.HaltChange;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.http.ApiRequest;
 import io.leglock.runtime.http.ApiResponse;
@@ -30,47 +26,36 @@ import io.leglock.runtime.http.ProblemException;
 import io.leglock.runtime.http.Route;
 import io.leglock.runtime.http.Route.Access;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Submission, status and the kill switch. The client's own token covers every account, so each
- * handler checks the caller's grant.
+ * Submission and status. The client's own token covers every account, so each handler checks the
+ * caller's grant.
  */
 final class TradingRoutes {
   private static final String GROUPS_PATH = "/v1/groups";
-  private static final String KILL_SWITCH_PATH = "/v1/kill-switch";
 
   private final TokenQuota groupQuota = new TokenQuota("group requests", 8_192);
   private final LeglockClient client;
   private final PolicySource policy;
   private final LeaseWaiter leaseWaiter;
   private final LocalOutcomes localOutcomes;
-  private final Executor workers;
   private final AtomicLong noLeaderCount;
 
   TradingRoutes(
-      LeglockClient client,
-      PolicySource policy,
-      LocalOutcomes localOutcomes,
-      Executor workers,
-      Metrics metrics) {
+      LeglockClient client, PolicySource policy, LocalOutcomes localOutcomes, Metrics metrics) {
     this.noLeaderCount = metrics.getNoLeaderCounter();
     this.client = client;
     this.policy = policy;
     this.leaseWaiter = new LeaseWaiter(policy);
     this.localOutcomes = localOutcomes;
-    this.workers = workers;
   }
 
   List<Route> listRoutes() {
@@ -83,12 +68,7 @@ final class TradingRoutes {
             true,
             this::submitGroup),
         new Route(HttpMethod.GET, GROUPS_PATH + "/{id}", Access.TOKEN, this::readStatusByPath),
-        new Route(HttpMethod.GET, GROUPS_PATH, Access.TOKEN, this::readStatusByQuery),
-        new Route(HttpMethod.GET, KILL_SWITCH_PATH, Access.ADMIN, this::listHalts),
-        new Route(
-            HttpMethod.GET, KILL_SWITCH_PATH + "/history", Access.ADMIN, this::listHaltChanges),
-        new Route(HttpMethod.PUT, KILL_SWITCH_PATH, Access.ADMIN, this::haltTrading),
-        new Route(HttpMethod.DELETE, KILL_SWITCH_PATH, Access.ADMIN, this::liftHalt));
+        new Route(HttpMethod.GET, GROUPS_PATH, Access.TOKEN, this::readStatusByQuery));
   }
 
   private CompletableFuture<ApiResponse> submitGroup(ApiRequest request) {
@@ -132,7 +112,7 @@ final class TradingRoutes {
                           }
                           // Submitting an ID that has begun starts nothing.
                           return client.trySubmitBefore(
-                              getCaller(request),
+                              Authorization.getCaller(request),
                               group,
                               OrderDetails.NONE,
                               System.nanoTime() + ClientSettings.DEFAULT_START_TIMEOUT.toNanos());
@@ -149,7 +129,7 @@ final class TradingRoutes {
     }
     Group group = submission.group();
     markets.validateGroup(group);
-    authorizeAccount(policy, request.grant, group.id().account());
+    Authorization.requirePermission(policy, request.grant, Permission.TRADE, group.id().account());
     return submission;
   }
 
@@ -163,7 +143,7 @@ final class TradingRoutes {
     if (grant == null) {
       throw new ProblemException(ErrorCode.UNAUTHENTICATED, "the bearer token is unknown");
     }
-    authorizeAccount(policy, grant, group.id().account());
+    Authorization.requirePermission(policy, grant, Permission.TRADE, group.id().account());
     return groupQuota.runRequest(
         grant,
         () ->
@@ -173,10 +153,6 @@ final class TradingRoutes {
                 submission.toOrderDetails(),
                 startDeadlineNs),
         detail -> refuseGroup(group, ErrorCode.RATE_LIMITED, detail));
-  }
-
-  private static Caller getCaller(ApiRequest request) {
-    return new Caller(request.grant.name(), request.token);
   }
 
   private static CompletableFuture<GroupResult> refuseGroup(
@@ -198,7 +174,9 @@ final class TradingRoutes {
   private CompletableFuture<ApiResponse> readStatus(ApiRequest request, String idText) {
     GroupId id =
         new GroupId(
-                parseAccount(policy, request.grant, request.requireParameter("account")), idText)
+                Authorization.parseAccount(
+                    policy, request.grant, Permission.READ, request.requireParameter("account")),
+                idText)
             .withTradeDate(parseOptionalTradeDate(request));
     policy.getMarkets().getCatalog().validateId(id);
     return groupQuota
@@ -206,152 +184,8 @@ final class TradingRoutes {
         .thenApply(this::toResponse);
   }
 
-  private CompletableFuture<ApiResponse> listHalts(ApiRequest request) {
-    request.validateParameters();
-    return client
-        .listAvailableHalts()
-        .thenApply(halts -> ApiResponse.ofJson(out -> writeHalts(out, halts)));
-  }
-
-  private CompletableFuture<ApiResponse> listHaltChanges(ApiRequest request) {
-    request.validateParameters();
-    return client
-        .listHaltChanges()
-        .thenApplyAsync(
-            changes -> ApiResponse.ofJson(out -> writeHaltChanges(out, changes)), workers);
-  }
-
-  private CompletableFuture<ApiResponse> haltTrading(ApiRequest request) {
-    request.validateParameters("account");
-    return client
-        .haltTradingOnBehalfOf(
-            getCaller(request), parseSwitchAccount(request), request.headers.get("Idempotency-Key"))
-        .thenApply(halt -> ApiResponse.ofJson(out -> writeHalt(out, halt, true)))
-        .exceptionallyCompose(this::answerUnconfirmedHalt);
-  }
-
-  private CompletableFuture<ApiResponse> answerUnconfirmedHalt(Throwable failure) {
-    return failure.getCause() instanceof UnconfirmedHaltException unconfirmed
-        ? CompletableFuture.completedFuture(
-            ApiResponse.ofJson(
-                HttpResponseStatus.ACCEPTED, out -> writeHalt(out, unconfirmed.getHalt(), true)))
-        : CompletableFuture.failedFuture(failure);
-  }
-
-  /** A resent request has the same bytes as a new one, so only {@code haltId} can order it. */
-  private CompletableFuture<ApiResponse> liftHalt(ApiRequest request) {
-    request.validateParameters("account", "haltId");
-    int account = parseSwitchAccount(request);
-    String haltId = request.findParameter("haltId").orElse("");
-    if (!haltId.matches("[0-9]{1,18}")) {
-      throw ProblemException.ofInvalid(
-          "query parameter haltId is %s: expected the number that PUT or GET %s returned"
-              .formatted(haltId.isEmpty() ? "missing" : '"' + haltId + '"', KILL_SWITCH_PATH));
-    }
-    Halt halt = new Halt(account, Long.parseLong(haltId));
-    return client
-        .liftHaltOnBehalfOf(getCaller(request), halt)
-        .thenApply(unused -> ApiResponse.ofJson(out -> writeHalt(out, halt, false)));
-  }
-
-  private int parseSwitchAccount(ApiRequest request) {
-    if (request.body.length > 0) {
-      throw ProblemException.ofInvalid("the body is not empty: pass account as a query parameter");
-    }
-    return parseOptionalAccount(request);
-  }
-
-  private void writeHalts(JsonGenerator out, HaltList list) throws IOException {
-    out.writeStartObject();
-    out.writeArrayFieldStart("halts");
-    for (Halt halt : list.halts()) {
-      List<Integer> unhaltedShards =
-          list.unhaltedShardsByAccount().getOrDefault(halt.account(), List.of());
-      out.writeStartObject();
-      writeSwitchState(out, halt.account(), list.isHaltedOnEveryShard(halt.account()));
-      out.writeNumberField("haltId", halt.haltId());
-      writeShards(out, "unhaltedShards", unhaltedShards);
-      HaltChange change = list.changeByAccount().get(halt.account());
-      if (change != null) {
-        writeHaltAuthor(out, change);
-      }
-      out.writeEndObject();
-    }
-    out.writeEndArray();
-    writeShards(out, "unavailableShards", list.unavailableShards());
-    out.writeEndObject();
-  }
-
-  private static void writeHaltAuthor(JsonGenerator out, HaltChange change) throws IOException {
-    out.writeStringField("author", change.author());
-    out.writeStringField("changedAt", Instant.ofEpochMilli(change.unixTimeMs()).toString());
-  }
-
-  private static void writeShards(JsonGenerator out, String field, List<Integer> shards)
-      throws IOException {
-    if (!shards.isEmpty()) {
-      out.writeArrayFieldStart(field);
-      for (int shard : shards) {
-        out.writeNumber(shard);
-      }
-      out.writeEndArray();
-    }
-  }
-
-  private void writeHalt(JsonGenerator out, Halt halt, boolean halted) throws IOException {
-    out.writeStartObject();
-    writeSwitchState(out, halt.account(), halted);
-    out.writeNumberField("haltId", halt.haltId());
-    out.writeEndObject();
-  }
-
-  private void writeHaltChanges(JsonGenerator out, List<HaltChange> changes) throws IOException {
-    out.writeStartObject();
-    out.writeArrayFieldStart("changes");
-    for (HaltChange change : changes) {
-      out.writeStartObject();
-      writeSwitchState(out, change.account(), change.halted());
-      writeHaltAuthor(out, change);
-      out.writeEndObject();
-    }
-    out.writeEndArray();
-    out.writeEndObject();
-  }
-
-  private void writeSwitchState(JsonGenerator out, int account, boolean halted) throws IOException {
-    out.writeStringField(
-        "account",
-        account == LeglockClient.ALL_ACCOUNTS ? null : policy.getMarkets().formatAccount(account));
-    out.writeBooleanField("halted", halted);
-  }
-
   private static @Nullable LocalDate parseOptionalTradeDate(ApiRequest request) {
     return request.findParameter("tradeDate").map(TradeDates::parseDate).orElse(null);
-  }
-
-  private int parseOptionalAccount(ApiRequest request) {
-    return request
-        .findParameter("account")
-        .map(name -> parseAccount(policy, request.grant, name))
-        .orElse(LeglockClient.ALL_ACCOUNTS);
-  }
-
-  static int parseAccount(PolicySource policy, Grant grant, String name) {
-    int account = policy.getMarkets().parseAccount(name);
-    policy.getMarkets().getCatalog().validateId(new GroupId(account, name));
-    authorizeAccount(policy, grant, account);
-    return account;
-  }
-
-  private static void authorizeAccount(PolicySource policy, Grant grant, int account) {
-    if (!grant.allowsAccount(account)) {
-      throw new ProblemException(
-          ErrorCode.FORBIDDEN,
-          "token \""
-              + grant.name()
-              + "\" does not cover account "
-              + policy.getMarkets().formatAccount(account));
-    }
   }
 
   private ApiResponse toSubmissionResponse(GroupResult result) {

@@ -20,7 +20,7 @@ paths:
         "200": {$ref: "#/components/responses/GroupStatus"}
         "400": {$ref: "#/components/responses/Problem", description: Invalid. Names the leg and field.}
         "401": {$ref: "#/components/responses/Problem", description: The token is missing or unknown.}
-        "403": {$ref: "#/components/responses/Problem", description: The token lacks the account.}
+        "403": {$ref: "#/components/responses/Problem", description: "The token lacks the account or the role, or a limit refused the group."}
         "409": {$ref: "#/components/responses/Problem", description: The trade date is closed. Started nothing.}
         "410": {$ref: "#/components/responses/Problem", description: The trade date is dropped. Started nothing.}
         "413": {$ref: "#/components/responses/Problem", description: The body exceeds 64 KiB.}
@@ -94,7 +94,7 @@ paths:
   /v1/kill-switch:
     get:
       operationId: listHalts
-      summary: List the kill switches that are on (admin token)
+      summary: List the kill switches that are on, for all accounts or one of the token's
       responses:
         "200":
           description: The switches that are on at any shard that answered.
@@ -112,7 +112,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     put:
       operationId: haltTrading
-      summary: Refuse new groups while open ones finish (admin token)
+      summary: Refuse new groups while open ones finish (trader, risk or admin)
       parameters:
         - {$ref: "#/components/parameters/OptionalAccount"}
         - name: Idempotency-Key
@@ -124,7 +124,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: resumeTrading
-      summary: Turn a kill switch off, unless it is on with another haltId (admin token)
+      summary: Turn a kill switch off, unless it is on with another haltId or a higher role set it
       parameters:
         - {$ref: "#/components/parameters/OptionalAccount"}
         - name: haltId
@@ -138,11 +138,96 @@ paths:
   /v1/kill-switch/history:
     get:
       operationId: listHaltChanges
-      summary: List who changed which kill switch, oldest first (admin token)
+      summary: List who changed which kill switch, oldest first, for the token's accounts
       responses:
         "200":
           description: "`changes`, each with `account` (null for all accounts), `halted`, `author` and `changedAt`."
           content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/venues:
+    get:
+      operationId: listVenues
+      summary: List the venues and their states
+      responses:
+        "200":
+          description: Every venue.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [venues]
+                properties:
+                  venues:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, state]
+                      properties:
+                        name: {type: string}
+                        state: {type: string, enum: [OPEN, DEGRADED, UNAVAILABLE, CLOSED, SUSPENDED, RETIRED]}
+                        opensAt: {type: string, format: date-time, description: "If it is CLOSED, and opens by itself."}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/instruments:
+    get:
+      operationId: listInstruments
+      summary: Read a page of a venue's instruments, or one symbol
+      parameters:
+        - {name: venue, in: query, required: true, schema: {type: string}}
+        - {name: symbol, in: query, schema: {type: string}}
+        - {name: cursor, in: query, description: From the previous page., schema: {type: string}}
+      responses:
+        "200":
+          description: At most 1,000 instruments. A page can be empty before the end.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [instruments, cursor]
+                properties:
+                  instruments: {type: array, items: {$ref: "#/components/schemas/Instrument"}}
+                  cursor: {type: [string, "null"], description: Null on the last page.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/limits:
+    get:
+      operationId: getLimits
+      summary: Read the pre-trade limits of one of the token's accounts
+      parameters:
+        - $ref: "#/components/parameters/Account"
+      responses:
+        "200":
+          description: Null means no limit.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [account, status, maxQuantity, maxNotional, priceCollarPercent, maxGroupsPerSecond]
+                properties:
+                  account: {type: string}
+                  status: {type: string, enum: [ACTIVE, SUSPENDED, RETIRED]}
+                  maxQuantity: {type: [string, "null"], description: Per leg.}
+                  maxNotional:
+                    type: [object, "null"]
+                    additionalProperties: {type: string}
+                    description: Per group, by currency. An absent currency has the limit 0.
+                  priceCollarPercent: {type: [string, "null"]}
+                  maxGroupsPerSecond: {type: [integer, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/limits/refusals:
+    get:
+      operationId: listLimitRefusals
+      summary: List the most recent refusals by a limit, oldest first, for the token's accounts
+      parameters:
+        - $ref: "#/components/parameters/OptionalAccount"
+      responses:
+        "200":
+          description: The records of every shard.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [refusals]
+                properties:
+                  refusals: {type: array, items: {$ref: "#/components/schemas/LimitRefusal"}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/node:
     get:
@@ -225,8 +310,34 @@ components:
         halted: {type: boolean, description: True only if every shard confirmed that the switch is on.}
         haltId: {type: integer, format: int64}
         unhaltedShards: {type: array, items: {type: integer}, description: "In a list: the shards that answered without it."}
+        role: {type: string, enum: [trader, risk, admin], description: "In a list: the lowest role that may lift it."}
         author: {type: string, description: "In a list: who last turned it on, if recorded."}
         changedAt: {type: string, format: date-time}
+    Instrument:
+      type: object
+      required: [symbol, status, currency, tickSize, lotSize, multiplier, referencePrice]
+      additionalProperties: {type: string, description: "An optional field of the markets file, such as securityId."}
+      properties:
+        symbol: {type: string}
+        status: {type: string, enum: [ACTIVE, SUSPENDED, RETIRED]}
+        currency: {type: string}
+        tickSize: {type: string}
+        lotSize: {type: string}
+        multiplier: {type: string}
+        referencePrice: {$ref: "#/components/schemas/Price"}
+        priceCollar: {$ref: "#/components/schemas/Price"}
+    LimitRefusal:
+      type: object
+      required: [refusedAt, account, id, submittedBy, code, detail, count]
+      properties:
+        refusedAt: {type: string, format: date-time}
+        account: {type: string}
+        id: {$ref: "#/components/schemas/Id"}
+        tradeDate: {type: string, format: date}
+        submittedBy: {type: string}
+        code: {type: string, enum: [LIMIT_EXCEEDED, RATE_LIMITED]}
+        detail: {type: string}
+        count: {type: integer, description: "1, plus the account's following refusals that have no record."}
     Id: {type: string, pattern: "^[ -~]{1,64}$", description: Unique within the account.}
     Price: {type: string, description: An exact multiple of the tick size., examples: ["100.25"]}
     Leg:

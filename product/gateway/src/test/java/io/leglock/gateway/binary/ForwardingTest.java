@@ -142,7 +142,8 @@ class ForwardingTest {
     assertThat(replies)
         .filteredOn(Rejection.class::isInstance)
         .extracting(reply -> ((Rejection) reply).code())
-        .containsExactly(ErrorCode.INVALID, callCode, callCode, callCode);
+        .containsExactly(
+            ErrorCode.INVALID, hasLease ? ErrorCode.INVALID : callCode, callCode, callCode);
   }
 
   @Test

@@ -91,7 +91,7 @@ class MonitoringRoutesTest extends GatewayFixture {
       }
     }
     assertThat(responses)
-        .hasSize(14)
+        .hasSize(18)
         .noneMatch(body -> body.contains("UNKNOWN_PATH") || body.contains("METHOD_NOT_ALLOWED"));
   }
 }

@@ -4,6 +4,7 @@ import io.leglock.consensus.ConsensusSettings;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.access.Role;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.Topology;
@@ -48,7 +49,8 @@ public record ClusterShape(
             AccessPolicy.hashToken(ADMIN_TOKEN), new Grant("admin", allAccounts, true),
             AccessPolicy.hashToken(TRADER_TOKEN), new Grant("trader", allAccounts, false),
             AccessPolicy.hashToken(revocableToken), new Grant("revocable", allAccounts, false),
-            AccessPolicy.hashToken(GATEWAY_TOKEN), new Grant("service-G0", List.of(), false, true)),
+            AccessPolicy.hashToken(GATEWAY_TOKEN),
+                new Grant("service-G0", List.of(), Role.GATEWAY)),
         List.of());
   }
 

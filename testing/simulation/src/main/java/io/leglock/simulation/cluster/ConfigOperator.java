@@ -283,12 +283,11 @@ public final class ConfigOperator {
         .map(
             entry -> {
               Grant grant = entry.getValue();
-              return new TokenConfig(
+              return TokenConfig.ofRole(
                   grant.name(),
                   entry.getKey(),
                   grant.gateway() ? List.of() : List.of("all"),
-                  grant.admin(),
-                  grant.gateway());
+                  grant.role());
             })
         .sorted(Comparator.comparing(TokenConfig::name))
         .toList();

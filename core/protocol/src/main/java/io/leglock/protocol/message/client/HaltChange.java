@@ -7,7 +7,7 @@ import io.leglock.protocol.codec.Encoder;
 /**
  * One change of a kill switch at one shard.
  *
- * @param author the name of an admin token
+ * @param author the name of a token
  * @param unixTimeMs by the clock of the shard's leader
  */
 public record HaltChange(int account, boolean halted, String author, long unixTimeMs)

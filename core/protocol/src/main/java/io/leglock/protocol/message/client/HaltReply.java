@@ -7,7 +7,7 @@ import java.util.List;
 
 /**
  * The request is durable and applied, after which {@code halts} are the shard's switches that are
- * on.
+ * on and that the caller may read.
  *
  * @param assignedHaltId the ID that this shard gave the call that an {@code ON} or {@code READ}
  *     request names, and else 0
@@ -19,7 +19,8 @@ public record HaltReply(
     List<Halt> halts,
     List<HaltChange> history,
     long assignedHaltId,
-    boolean isConfirmed)
+    boolean isConfirmed,
+    List<HaltOwner> owners)
     implements ClientReply {
   public HaltReply(long requestId, List<Halt> halts, List<HaltChange> history) {
     this(requestId, halts, history, /* assignedHaltId= */ 0);
@@ -27,7 +28,7 @@ public record HaltReply(
 
   public HaltReply(
       long requestId, List<Halt> halts, List<HaltChange> history, long assignedHaltId) {
-    this(requestId, halts, history, assignedHaltId, /* isConfirmed= */ true);
+    this(requestId, halts, history, assignedHaltId, /* isConfirmed= */ true, List.of());
   }
 
   @Override
@@ -41,7 +42,8 @@ public record HaltReply(
         .writeList(halts)
         .writeList(history)
         .writeLong(assignedHaltId)
-        .writeBoolean(isConfirmed);
+        .writeBoolean(isConfirmed)
+        .writeList(owners);
   }
 
   public static HaltReply decode(Decoder in) {
@@ -50,6 +52,7 @@ public record HaltReply(
         in.readList(Halt::decode),
         in.readList(HaltChange::decode),
         in.readLong(),
-        in.readBoolean());
+        in.readBoolean(),
+        in.readList(HaltOwner::decode));
   }
 }

@@ -2,6 +2,10 @@ package io.leglock.protocol.message.client;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.group.Catalog;
+import io.leglock.protocol.group.InvalidGroupException;
+import io.leglock.protocol.group.Submitter;
+import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.MessageType;
 
 /**
@@ -31,6 +35,22 @@ public record HaltRequest(
 
     public boolean isRead() {
       return this == READ || this == READ_HISTORY;
+    }
+  }
+
+  /** Throws {@link InvalidGroupException} for an unknown account or an oversized author. */
+  public void validateFields(Markets markets) {
+    if (author.length() > Submitter.MAX_NAME_LENGTH) {
+      throw new InvalidGroupException(
+          "the length of author %d is outside 0 to %d"
+              .formatted(author.length(), Submitter.MAX_NAME_LENGTH));
+    }
+    int account = halt.account();
+    int accountCount = markets.getCatalog().accountCount();
+    if (account >= accountCount
+        && markets.getAccounts().findEntry(account - Catalog.FIRST_NAMED_INDEX) == null) {
+      throw new InvalidGroupException(
+          "account %d is outside -1 to %d".formatted(account, accountCount - 1));
     }
   }
 

@@ -27,8 +27,7 @@ public record MarketTableQuery(long requestId, String hash, long minVersion)
             && !grant.mayForward()
             && !grant.accounts().contains(AccountRange.ALL);
     return new MarketTableReply(
-        requestId,
-        needsMask ? table.encodeVisibleAccounts(grant::allowsAccount) : table.getBytes());
+        requestId, needsMask ? table.encodeVisibleAccounts(grant::mayRead) : table.getBytes());
   }
 
   @Override
