@@ -213,9 +213,17 @@ final class ShardLinks extends Links {
     link.awaitedSinceNs = NodeLink.NEVER;
   }
 
-  /** Answers only for a shard in use, to all of whose replicas this client connects. */
+  /**
+   * Answers only on the links that this client keeps to every replica of a shard in use. A survey
+   * counts the answering connections, and a replica that has restarted has none from a seed's link.
+   */
   void answerProbe(Address sender, PathProbe probe) {
-    if (connectedShards.get(probe.shard())) {
+    if (connectedShards.get(probe.shard())
+        && Objects.requireNonNull(topology)
+            .shards()
+            .get(probe.shard())
+            .nodes()
+            .contains(sender.index())) {
       network.send(sender, probe.createEcho());
     }
   }
