@@ -8,7 +8,6 @@ import io.leglock.protocol.group.GroupTerms;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.NameFormat;
-import io.leglock.protocol.group.Prices;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.Units;
 import java.math.BigDecimal;
@@ -17,11 +16,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +33,7 @@ public final class Markets {
   /** A venue with its instruments. */
   public record Listing(String name, TradingStatus status, MarketTable instruments) {}
 
-  private static final String EARLIER_MARKETS_WARNING =
+  static final String EARLIER_MARKETS_WARNING =
       "; it may have been valid under earlier markets, so an earlier submission of the ID may have traded";
 
   private final Catalog catalog;
@@ -44,13 +41,13 @@ public final class Markets {
   private final MarketTable accounts;
   private final List<MarketTable> instrumentsByVenue = new ArrayList<>();
   private final Map<String, Integer> venueIndexByKey = new HashMap<>();
-
-  /** Null, except in a view from {@link #forResubmission}. */
-  private final @Nullable List<Leg> storedLegs;
+  private final LegResolver legResolver;
+  private final ContractChecks contractChecks;
 
   private Markets(
       Catalog catalog, Map<String, MarketTable> tablesByHash, @Nullable List<Leg> storedLegs) {
-    this.storedLegs = storedLegs;
+    legResolver = new LegResolver(this, storedLegs);
+    contractChecks = new ContractChecks(this, storedLegs != null);
     this.catalog = catalog;
     this.tablesByHash = new HashMap<>(tablesByHash);
     this.tablesByHash.keySet().retainAll(Set.copyOf(catalog.manifest().listHashes()));
@@ -133,7 +130,7 @@ public final class Markets {
    */
   public Leg createLeg(
       String venue, String symbol, Side side, BigDecimal quantity, BigDecimal limitPrice) {
-    return resolveLeg(
+    return legResolver.resolveLeg(
         venue, symbol, side, quantity, Objects.requireNonNull(limitPrice, "limitPrice"));
   }
 
@@ -142,54 +139,14 @@ public final class Markets {
    * over FIX, the price collar and the notional limit treat that price as the leg's limit.
    */
   public Leg createNetPricedLeg(String venue, String symbol, Side side, BigDecimal quantity) {
-    return resolveLeg(venue, symbol, side, quantity, null);
-  }
-
-  private Leg resolveLeg(
-      String venue,
-      String symbol,
-      Side side,
-      BigDecimal quantity,
-      @Nullable BigDecimal limitPrice) {
-    int venueIndex = parseVenue(venue);
-    MarketTable instruments = getInstruments(venueIndex);
-    if (storedLegs != null) {
-      MarketEntry listed = instruments.findEntry(findSymbolIndex(venueIndex, symbol));
-      for (Leg stored : storedLegs) {
-        if (stored.venue() == venueIndex
-            && listed != null
-            && listed.hasName(formatSymbol(stored))) {
-          return convertLeg(venueIndex, stored.symbol(), side, quantity, limitPrice);
-        }
-      }
-    }
-    InvalidGroupException firstError = null;
-    for (int index = findSymbolIndex(venueIndex, symbol);
-        index >= 0;
-        index = instruments.findNextIndex(index)) {
-      try {
-        return convertLeg(
-            venueIndex, Catalog.FIRST_NAMED_INDEX + index, side, quantity, limitPrice);
-      } catch (InvalidGroupException e) {
-        firstError = firstError == null ? e : firstError;
-      }
-    }
-    if (firstError != null) {
-      throw firstError;
-    }
-    int symbolIndex = parseNumbered(NameFormat.SYMBOL, symbol, catalog.symbolCount());
-    if (symbolIndex < 0) {
-      throw new InvalidGroupException(
-          "symbol \"%.80s\" is unknown at %s".formatted(symbol, formatVenue(venueIndex)));
-    }
-    return convertLeg(venueIndex, symbolIndex, side, quantity, limitPrice);
+    return legResolver.resolveLeg(venue, symbol, side, quantity, null);
   }
 
   /** Returns {@code leg} of a named instrument under the current definition of its symbol. */
   public Leg convertToCurrentDefinition(Leg leg) {
     int symbol =
         Catalog.FIRST_NAMED_INDEX + getInstruments(leg.venue()).findIndex(formatSymbol(leg));
-    return convertLeg(
+    return legResolver.convertLeg(
         leg.venue(),
         symbol,
         leg.side(),
@@ -257,7 +214,7 @@ public final class Markets {
    */
   public Units getCurrentUnits(String venue, String symbol) {
     int venueIndex = parseVenue(venue);
-    return getInstruments(venueIndex).findEntry(findSymbolIndex(venueIndex, symbol))
+    return getInstruments(venueIndex).findEntry(legResolver.findSymbolIndex(venueIndex, symbol))
             instanceof Instrument current
         ? current.contract().units()
         : Units.NUMBERED;
@@ -329,83 +286,19 @@ public final class Markets {
     }
     // If the legs once shared a currency, the ID may have an outcome, so its shard decides.
     String currencyError = findCurrencyError(group);
-    if (currencyError != null && !haveEverSharedCurrency(group.toGroup().legs())) {
+    if (currencyError != null && !contractChecks.haveEverSharedCurrency(group.toGroup().legs())) {
       throw new InvalidGroupException(currencyError);
     }
   }
 
   /** Returns why the net limit of {@code group} has no single currency, or null. */
   public @Nullable String findCurrencyError(GroupTerms group) {
-    for (int index = 1; group.hasMaxNetCost() && index < group.getLegCount(); index++) {
-      String currency = getInstrument(group, 0).contract().currency();
-      String legCurrency = getInstrument(group, index).contract().currency();
-      if (!legCurrency.equals(currency)) {
-        return "maxNetCost needs one currency, but legs[0] is in %s and legs[%d] is in %s"
-            .formatted(currency, index, legCurrency);
-      }
-    }
-    return null;
-  }
-
-  private boolean haveEverSharedCurrency(List<Leg> legs) {
-    List<List<String>> currenciesByLeg =
-        legs.stream()
-            .map(leg -> listContracts(leg).stream().map(Contract::currency).toList())
-            .toList();
-    List<String> sharedCurrencies = new ArrayList<>(currenciesByLeg.get(0));
-    currenciesByLeg.forEach(sharedCurrencies::retainAll);
-    return !sharedCurrencies.isEmpty();
-  }
-
-  /** Returns every definition that the symbol of {@code leg} has had. */
-  private List<Contract> listContracts(Leg leg) {
-    if (!Catalog.isNamed(leg.symbol())) {
-      return List.of(Instrument.NUMBERED.contract());
-    }
-    MarketTable instruments = getInstruments(leg.venue());
-    return IntStream.iterate(
-            instruments.findIndex(formatSymbol(leg)),
-            index -> index >= 0,
-            instruments::findNextIndex)
-        .mapToObj(index -> getInstrument(leg.venue(), Catalog.FIRST_NAMED_INDEX + index).contract())
-        .toList();
+    return contractChecks.findCurrencyError(group);
   }
 
   /** Returns why the order of {@code leg} may not state {@code value}, or null if it may. */
   public @Nullable String findMismatch(Leg leg, InstrumentField field, String value) {
-    String cause = findMismatch(leg, getInstrument(leg).contract(), field, value);
-    return cause != null
-            && listContracts(leg).stream()
-                .anyMatch(contract -> findMismatch(leg, contract, field, value) == null)
-        ? cause + EARLIER_MARKETS_WARNING
-        : cause;
-  }
-
-  private @Nullable String findMismatch(
-      Leg leg, Contract contract, InstrumentField field, String value) {
-    String expected =
-        switch (field) {
-          case CURRENCY -> contract.currency();
-          case MULTIPLIER -> contract.units().multiplier().toPlainString();
-          case SECURITY_EXCHANGE ->
-              contract
-                  .attributes()
-                  .getOrDefault(field, MarketTable.toKey(formatVenue(leg.venue())));
-          default -> contract.attributes().get(field);
-        };
-    if (expected == null) {
-      return "the instrument has no " + field.getFieldName();
-    }
-    // Earlier releases stored it in upper case, so that matches any spelling which is not listed.
-    if (field == InstrumentField.SECURITY_ID
-        && MarketTable.toKey(value).equals(expected)
-        && (storedLegs != null || !getInstruments(leg.venue()).hasLowerCaseSecurityId(value))) {
-      return null;
-    }
-    return value.length() <= InstrumentField.MAX_VALUE_LENGTH
-            && expected.equals(field.normalizeValue(value))
-        ? null
-        : "expected " + expected;
+    return contractChecks.findMismatch(leg, field, value);
   }
 
   /** Returns whether two groups have the same names and decimals, under any definitions. */
@@ -440,36 +333,7 @@ public final class Markets {
                 || getLimitPrice(first).compareTo(getLimitPrice(second)) == 0));
   }
 
-  /**
-   * Returns the table index of {@code symbol}, or -1 if the venue lists it in no letter case. An
-   * all-lower-case spelling also matches the only symbol with its letters. Retired symbols count,
-   * so that removing one never redirects its orders to another.
-   */
-  private int findSymbolIndex(int venue, String symbol) {
-    MarketTable instruments = getInstruments(venue);
-    int index = instruments.findIndex(symbol);
-    if (index >= 0 || instruments.listEntries().isEmpty()) {
-      return index;
-    }
-    List<String> variants = instruments.listCaseVariants(symbol);
-    if (variants.isEmpty()) {
-      return -1;
-    }
-    boolean isLowerCase = symbol.equals(symbol.toLowerCase(Locale.ROOT));
-    if (isLowerCase && (variants.size() == 1 || storedLegs != null)) {
-      return instruments.findIndex(variants.get(0));
-    }
-    throw new InvalidGroupException(
-        "symbol \"%.80s\" is %s at %s, which lists %.300s: letter case distinguishes symbols%s"
-            .formatted(
-                symbol,
-                isLowerCase ? "ambiguous" : "unknown",
-                formatVenue(venue),
-                variants,
-                isLowerCase ? EARLIER_MARKETS_WARNING : ""));
-  }
-
-  private Instrument getInstrument(int venue, int symbol) {
+  Instrument getInstrument(int venue, int symbol) {
     Instrument instrument = findInstrument(venue, symbol);
     if (instrument == null) {
       throw new InvalidGroupException("symbol " + symbol + " is unknown at " + formatVenue(venue));
@@ -477,23 +341,8 @@ public final class Markets {
     return instrument;
   }
 
-  private Leg convertLeg(
-      int venue, int symbol, Side side, BigDecimal quantity, @Nullable BigDecimal limitPrice) {
-    Units units = getInstrument(venue, symbol).contract().units();
-    long lots = units.toLots(quantity);
-    long limitTicks;
-    if (limitPrice == null) {
-      limitTicks = Leg.getWidestLimitTicks(symbol, side);
-    } else if (Catalog.isNamed(symbol)) {
-      limitTicks = units.toTicks("limitPrice", limitPrice);
-    } else {
-      limitTicks = Prices.toTicks(limitPrice);
-    }
-    return new Leg(venue, symbol, side, lots, limitTicks);
-  }
-
   /** Returns -1 for an unknown name. Without named markets, {@code format} reports the error. */
-  private int parseNumbered(NameFormat format, String name, int count) {
+  int parseNumbered(NameFormat format, String name, int count) {
     if (instrumentsByVenue.isEmpty()) {
       return format.parse(MarketTable.toKey(name));
     }
