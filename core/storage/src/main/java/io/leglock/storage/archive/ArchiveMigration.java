@@ -50,9 +50,9 @@ public final class ArchiveMigration {
       if (name.matches()) {
         ArchiveMigration migration = new ArchiveMigration(file, name, clusterLabel, shardCount);
         switch (name.group(3)) {
-          case ArchiveStore.GROUP_FILE_SUFFIX -> migration.labelGroupFile();
-          case ArchiveStore.DROP_MARKER_SUFFIX -> migration.labelDropMarker();
-          case ArchiveStore.JOINED_MARKER_SUFFIX ->
+          case ArchiveFiles.GROUP_FILE_SUFFIX -> migration.labelGroupFile();
+          case ArchiveFiles.DROP_MARKER_SUFFIX -> migration.labelDropMarker();
+          case ArchiveFiles.JOINED_MARKER_SUFFIX ->
               new MarkerFile(file, migration.label).writeValue(0);
           default -> {}
         }
@@ -64,7 +64,7 @@ public final class ArchiveMigration {
   private void labelDropMarker() throws IOException {
     if (Files.size(path) == 0
         && !DurableFiles.exists(
-            path.resolveSibling(partitionName + ArchiveStore.GROUP_FILE_SUFFIX))) {
+            path.resolveSibling(partitionName + ArchiveFiles.GROUP_FILE_SUFFIX))) {
       new MarkerFile(path, label).writeValue(0);
     }
   }

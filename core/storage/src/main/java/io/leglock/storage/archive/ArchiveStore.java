@@ -4,19 +4,14 @@ import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.storage.disk.BackgroundExecutor;
 import io.leglock.storage.disk.DiskFaults;
-import io.leglock.storage.disk.DurableFiles;
 import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.disk.LockedDirectory;
-import io.leglock.storage.disk.MarkerFile;
-import io.leglock.storage.disk.Quarantine;
 import io.leglock.storage.memory.InlineExecutor;
 import io.leglock.storage.memory.MemoryDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -29,8 +24,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,17 +50,13 @@ public final class ArchiveStore implements AutoCloseable {
   /** With a cold cache, each lookup waits for two reads in turn. */
   private static final int LOOKUP_THREAD_COUNT = 8;
 
-  static final String GROUP_FILE_SUFFIX = ".groups";
-  static final String DROP_MARKER_SUFFIX = ".dropped";
-  static final String JOINED_MARKER_SUFFIX = ".joined";
-  private static final String REMOVED_MARKER_SUFFIX = ".removed";
-
   final ArchiveWorker indexer;
   final ArchiveWorker merger;
   final BackgroundExecutor reader;
   final MergeScheduler mergeScheduler = new MergeScheduler(this::hasSpaceFor);
   final DiskFaults faults;
   final FileCache fileCache;
+  final ArchiveFiles files;
 
   /** The bytes of all partitions that are queued for the writers. */
   final AtomicLong unwrittenBytes = new AtomicLong();
@@ -98,6 +87,7 @@ public final class ArchiveStore implements AutoCloseable {
     this.settings = settings;
     fileCache = settings.fileCache();
     directory = LockedDirectory.open(path, faults);
+    files = new ArchiveFiles(directory, clusterLabel, mergeScheduler);
     writers = createWorkers("archive-writer-", WRITER_COUNT);
     copiers = createWorkers("archive-copier-", COPIER_COUNT);
     lookupWorkers = createWorkers("archive-lookup-", LOOKUP_THREAD_COUNT);
@@ -162,7 +152,7 @@ public final class ArchiveStore implements AutoCloseable {
       GroupFile file =
           new GroupFile(
               directory,
-              getPath(name + GROUP_FILE_SUFFIX),
+              files.getGroupFile(name),
               clusterLabel.resolve(name),
               settings.random(),
               fileCache);
@@ -222,10 +212,6 @@ public final class ArchiveStore implements AutoCloseable {
     return lookupWorkers.get(Math.floorMod(lookupNumber, LOOKUP_THREAD_COUNT));
   }
 
-  RecordFormat getRecordFormat(int shard, int epochDay) {
-    return RecordFormat.of(clusterLabel.resolve(formatPartitionName(shard, epochDay)));
-  }
-
   /** Closes the open archives too, so their owners must have stopped. */
   @Override
   public synchronized void close() {
@@ -263,40 +249,6 @@ public final class ArchiveStore implements AutoCloseable {
             / Math.max(FULL_BATCH_SHARD_COUNT, partitionCount));
   }
 
-  /** Returns the trade dates for which {@code shard} has a file with {@code suffix}. */
-  List<Integer> listEpochDays(int shard, String suffix) {
-    Pattern fileName =
-        Pattern.compile("shard-" + shard + "\\.(\\d{4}-\\d\\d-\\d\\d)" + Pattern.quote(suffix));
-    try (Stream<Path> files = Files.list(directory.getPath())) {
-      return files
-          .map(file -> fileName.matcher(file.getFileName().toString()))
-          .filter(Matcher::matches)
-          .map(match -> TradeDates.toEpochDay(TradeDates.parseDate(match.group(1))))
-          .sorted()
-          .toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /** Quarantines a misplaced marker, which would delete a live date on every replica. */
-  List<Integer> readDroppedEpochDays(int shard) {
-    List<Integer> epochDays = new ArrayList<>();
-    try {
-      for (int epochDay : listEpochDays(shard, DROP_MARKER_SUFFIX)) {
-        MarkerFile marker = getMarker(formatPartitionName(shard, epochDay), DROP_MARKER_SUFFIX);
-        if (marker.readValue() == MarkerFile.INVALID) {
-          Quarantine.moveFile(marker.path(), marker.path() + " is no marker of " + marker.label());
-        } else {
-          epochDays.add(epochDay);
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return epochDays;
-  }
-
   /** Starts deleting a partition, after the queued writes and runs. Its owner must not use it. */
   void dropPartition(int shard, int epochDay) {
     String name = formatPartitionName(shard, epochDay);
@@ -308,17 +260,12 @@ public final class ArchiveStore implements AutoCloseable {
    * The marker is durable first, so a partly deleted partition is never taken for a damaged one.
    */
   private void deletePartition(String name) throws IOException {
-    MarkerFile marker = getMarker(name, DROP_MARKER_SUFFIX);
-    if (!marker.exists() || marker.readValue() == MarkerFile.INVALID) {
-      marker.writeValue(0);
-    }
+    files.writeDropMarker(name);
     FileArchive archive = openArchives.get(name);
     if (archive != null) {
       archive.discardFiles();
     }
-    deleteEntry(getIndexDirectory(name));
-    deleteEntry(getAccountIndexDirectory(name));
-    mergeScheduler.deleteFile(getPath(name + GROUP_FILE_SUFFIX));
+    files.deletePartition(name);
   }
 
   /**
@@ -327,29 +274,13 @@ public final class ArchiveStore implements AutoCloseable {
    */
   void deleteShard(int shard) {
     List.of(getWriter(shard), indexer, merger).forEach(ArchiveWorker::awaitTasks);
-    String prefix = formatPartitionName(shard, TradeDates.NONE) + ".";
     try {
       for (Map.Entry<String, FileArchive> entry : openArchives.entrySet()) {
-        if ((entry.getKey() + ".").startsWith(prefix)) {
+        if (ArchiveFiles.belongsToShard(entry.getKey() + ".", shard)) {
           entry.getValue().discardFiles();
         }
       }
-      for (Path entry : DurableFiles.listEntries(directory.getPath())) {
-        if (String.valueOf(entry.getFileName()).startsWith(prefix)
-            && !entry.equals(getRemovedMarker(shard).path())) {
-          deleteEntry(entry);
-        }
-      }
-      directory.syncEntries();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  boolean hasRemovedMarker(int shard) {
-    try {
-      MarkerFile marker = getRemovedMarker(shard);
-      return marker.exists() && marker.readValue() != MarkerFile.INVALID;
+      files.deleteShard(shard);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -357,53 +288,12 @@ public final class ArchiveStore implements AutoCloseable {
 
   void deleteRemovedMarker(int shard) {
     getWriter(shard).awaitTasks();
-    try {
-      Files.deleteIfExists(getRemovedMarker(shard).path());
-      directory.syncEntries();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  MarkerFile getRemovedMarker(int shard) {
-    return getMarker(formatPartitionName(shard, TradeDates.NONE), REMOVED_MARKER_SUFFIX);
-  }
-
-  private void deleteEntry(Path path) throws IOException {
-    if (Files.isDirectory(path)) {
-      for (Path run : DurableFiles.listEntries(path)) {
-        deleteEntry(run);
-      }
-      Files.delete(path);
-    } else {
-      mergeScheduler.deleteFile(path);
-    }
+    files.deleteRemovedMarker(shard);
   }
 
   AccountIndex openAccountIndex(String name, GroupFile file) throws IOException {
     return new AccountIndex(
-        getAccountIndexDirectory(name), file, this, settings.maxBatchKeyCount());
-  }
-
-  private Path getAccountIndexDirectory(String name) {
-    return getPath(name + ".accounts");
-  }
-
-  Path getIndexDirectory(String name) {
-    return getPath(name + ".index");
-  }
-
-  /** Only its existence counts: a misplaced one costs no more than a catch-up. */
-  MarkerFile getJoinedMarker(String name) {
-    return getMarker(name, JOINED_MARKER_SUFFIX);
-  }
-
-  private MarkerFile getMarker(String name, String suffix) {
-    return new MarkerFile(getPath(name + suffix), clusterLabel.resolve(name));
-  }
-
-  private Path getPath(String fileName) {
-    return directory.getPath().resolve(fileName);
+        files.getAccountIndexDirectory(name), file, this, settings.maxBatchKeyCount());
   }
 
   boolean hasSpaceFor(long byteCount) {

@@ -54,7 +54,7 @@ final class FileArchive implements OutcomeArchive {
     this.store = store;
     runs =
         new RunSet(
-            store.getIndexDirectory(name),
+            store.files.getIndexDirectory(name),
             file.getKeyMultiplier(),
             file.getLength(),
             store.fileCache);
@@ -62,7 +62,7 @@ final class FileArchive implements OutcomeArchive {
     scrubber = new Scrubber(file, runs);
     repair = new PartitionRepair(store, store.getCopier(shard), file, runs, index);
     indexedPrefix = runs.getPrefix();
-    hasJoinedMarker = store.getJoinedMarker(name).exists();
+    hasJoinedMarker = store.files.getJoinedMarker(name).exists();
     accountIndex = store.openAccountIndex(name, file);
     store.mergeScheduler.addRunSet(runs);
     loadSummaries(store.getCopier(shard));
@@ -304,7 +304,7 @@ final class FileArchive implements OutcomeArchive {
   public void markJoined() {
     if (!hasJoinedMarker) {
       hasJoinedMarker = true;
-      writer.submitTask(() -> store.getJoinedMarker(name).writeValue(0));
+      writer.submitTask(() -> store.files.getJoinedMarker(name).writeValue(0));
     }
   }
 

@@ -58,9 +58,9 @@ public final class ShardArchive {
     this.decorator = decorator;
     undatedPartition = getOrCreatePartition(TradeDates.NONE);
     currentPartition = undatedPartition;
-    isRemoved = store.hasRemovedMarker(shard);
-    store.readDroppedEpochDays(shard).forEach(this::dropPartition);
-    for (int epochDay : store.listEpochDays(shard, ArchiveStore.GROUP_FILE_SUFFIX)) {
+    isRemoved = store.files.hasRemovedMarker(shard);
+    store.files.readDroppedEpochDays(shard).forEach(this::dropPartition);
+    for (int epochDay : store.files.listEpochDays(shard, ArchiveFiles.GROUP_FILE_SUFFIX)) {
       if (!isDropped(epochDay)) {
         getOrCreatePartition(epochDay);
       }
@@ -101,7 +101,8 @@ public final class ShardArchive {
   /** Appends another replica's {@link OutcomeArchive#readRecords} from the partition's end. */
   public void appendRecords(int epochDay, byte[] records) {
     OutcomeArchive partition = getOrCreatePartition(epochDay);
-    RecordCursor cursor = RecordCursor.wrapRecords(store.getRecordFormat(shard, epochDay), records);
+    RecordCursor cursor =
+        RecordCursor.wrapRecords(store.files.getRecordFormat(shard, epochDay), records);
     for (Decoder next = cursor.parseRecord(); next != null; next = cursor.parseRecord()) {
       Encoded<FinalGroup> group =
           new Encoded<>(records, next.getPosition(), next.getRemainingByteCount());
@@ -307,7 +308,7 @@ public final class ShardArchive {
   /** Starts recording that the shard has left this node, which then outlasts a loss of the log. */
   public void markRemoved() {
     isRemoved = true;
-    store.getWriter(shard).submitTask(() -> store.getRemovedMarker(shard).writeValue(0));
+    store.getWriter(shard).submitTask(() -> store.files.getRemovedMarker(shard).writeValue(0));
   }
 
   public boolean isRemoved() {

@@ -60,7 +60,7 @@ class ArchiveStoreTest {
         assertContents(archive, groups);
       } while (!merging.isDone());
       store.throwIfFailed();
-      assertThat(listFiles(store.getIndexDirectory("shard-0"))).hasSize(1);
+      assertThat(listFiles(store.files.getIndexDirectory("shard-0"))).hasSize(1);
     }
     assertStoredContents(groups);
   }
@@ -233,7 +233,7 @@ class ArchiveStoreTest {
       OutcomeArchive archive = store.openPartition(0, TradeDates.NONE);
       appendGroups(archive, groups);
       finishMerges(store);
-      assertThat(listFiles(store.getIndexDirectory("shard-0"))).hasSize(1);
+      assertThat(listFiles(store.files.getIndexDirectory("shard-0"))).hasSize(1);
       assertContents(archive, groups);
     }
   }
@@ -252,7 +252,7 @@ class ArchiveStoreTest {
         Thread.sleep(10);
       }
       store.merger.awaitTasks();
-      assertThat(listFiles(store.getIndexDirectory("shard-0"))).hasSize(1);
+      assertThat(listFiles(store.files.getIndexDirectory("shard-0"))).hasSize(1);
       assertContents(archive, groups);
     }
   }
@@ -282,9 +282,9 @@ class ArchiveStoreTest {
       synchronized (store.mergeScheduler) {
         OutcomeArchive archive = store.openPartition(0, TradeDates.NONE);
         store.mergeScheduler.tryAdvanceMerge();
-        assertThat(listFiles(store.getIndexDirectory("shard-0"))).hasSize(5);
+        assertThat(listFiles(store.files.getIndexDirectory("shard-0"))).hasSize(5);
         archive.close();
-        assertThat(listFiles(store.getIndexDirectory("shard-0"))).hasSize(4);
+        assertThat(listFiles(store.files.getIndexDirectory("shard-0"))).hasSize(4);
       }
     }
     assertStoredContents(groups);

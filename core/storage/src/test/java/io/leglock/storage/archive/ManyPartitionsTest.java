@@ -117,7 +117,7 @@ class ManyPartitionsTest {
 
       appendGroups(store.openPartition(0, TradeDates.NONE), createGroups(0, 2_500));
 
-      assertThat(DurableFiles.listEntries(store.getIndexDirectory("shard-0"))).hasSize(3);
+      assertThat(DurableFiles.listEntries(store.files.getIndexDirectory("shard-0"))).hasSize(3);
     }
   }
 
