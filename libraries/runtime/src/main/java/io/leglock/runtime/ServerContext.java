@@ -6,19 +6,14 @@ import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.Endpoint;
-import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.protocol.validation.FieldChecks;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.ShardConfig;
-import io.leglock.runtime.config.YamlFiles;
 import io.leglock.runtime.config.replication.ConfigService;
 import io.leglock.runtime.config.replication.ConfigStore;
-import io.leglock.runtime.fault.FaultRequest;
 import io.leglock.runtime.http.HttpSettings;
-import io.leglock.runtime.http.ProblemException;
 import io.leglock.runtime.monitor.ClusterMembers;
 import io.leglock.runtime.monitor.NodeInfo;
 import io.leglock.runtime.monitor.ProcessMonitor;
@@ -37,20 +32,16 @@ import io.leglock.transport.TlsSettings;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -68,7 +59,6 @@ public final class ServerContext implements AutoCloseable {
   static final String LEDGER_DIRECTORY = "ledger";
 
   private static final Logger LOG = LoggerFactory.getLogger(ServerContext.class);
-  private static final long MAX_FSYNC_DELAY_MS = 60_000;
 
   public final ClusterDirectory directory;
   public final ConfigStore configStore;
@@ -228,42 +218,11 @@ public final class ServerContext implements AutoCloseable {
   /** Subscribes {@code server} to config changes, and describes it to the HTTP server. */
   public NodeInfo registerServer(Server server, Map<String, NodeInfo.AdminHandler> configRoutes) {
     configStore.setListener(server);
-    Map<String, NodeInfo.AdminHandler> commands = new HashMap<>(configRoutes);
-    if (recoveryMarkers != null) {
-      RecoveryMarkers markers = recoveryMarkers;
-      commands.put(
-          RecoveryMarkers.PREPARE_PATH,
-          (token, body) ->
-              Long.toString(markers.prepareRecovery(parseTime(body), System.currentTimeMillis()))
-                  .getBytes(StandardCharsets.UTF_8));
-      commands.put(RecoveryMarkers.JOIN_PATH, createTimeRoute(markers::joinRecovery));
-      commands.put(RecoveryMarkers.COMPLETE_PATH, createTimeRoute(markers::recordRecovery));
-    }
-    commands.replaceAll(
-        (path, handler) ->
-            (token, body) -> {
-              requireCurrentAdmin(configStore, token, ActorHost.getNowNs());
-              return handler.handleRequest(token, body);
-            });
-    // Only this route works without a quorum, since it ends an injected partition.
-    if (linkFaults != null) {
-      commands.put(FaultRequest.PATH, createRoute(body -> injectFault(server, linkFaults, body)));
-    }
-    return createNodeInfo(server::findWaitReason, commands);
-  }
-
-  /**
-   * Throws unless {@code token} is a current admin token. It needs no lease, since a rollback
-   * withholds the lease, and a recovery must follow.
-   */
-  public static void requireCurrentAdmin(ConfigStore store, String token, long nowNs) {
-    if (!store.hasRecoveryAccess(nowNs)) {
-      throw new ProblemException(
-          ErrorCode.NO_QUORUM, store.findWaitReason().orElse(PolicySource.NO_LEASE_REASON));
-    }
-    if (!store.getPolicy().isAdmin(token)) {
-      throw new ProblemException(ErrorCode.FORBIDDEN, "the token is not an admin token");
-    }
+    FaultInjector faults =
+        linkFaults == null ? null : new FaultInjector(server, linkFaults, diskFaults);
+    return createNodeInfo(
+        server::findWaitReason,
+        AdminRoutes.listHandlers(configStore, configRoutes, recoveryMarkers, faults));
   }
 
   public NodeInfo createNodeInfo(
@@ -341,48 +300,6 @@ public final class ServerContext implements AutoCloseable {
                         directory.findStatusToken(process.name())))
             .toList(),
         config.shards().stream().map(ShardConfig::nodes).toList());
-  }
-
-  private static NodeInfo.AdminHandler createTimeRoute(LongConsumer handler) {
-    return createRoute(body -> handler.accept(parseTime(body)));
-  }
-
-  private static long parseTime(byte[] body) {
-    return Long.parseLong(new String(body, StandardCharsets.UTF_8));
-  }
-
-  private static NodeInfo.AdminHandler createRoute(Consumer<byte[]> handler) {
-    return (token, body) -> {
-      handler.accept(body);
-      return "{}".getBytes(StandardCharsets.UTF_8);
-    };
-  }
-
-  private void injectFault(Server server, LinkFaults links, byte[] body) {
-    FaultRequest request = YamlFiles.parseBytes("the fault request", body, FaultRequest.class);
-    if (request.blockOutbound() != null || request.blockInbound() != null) {
-      links.setBlockedPeers(
-          Objects.requireNonNullElse(request.blockOutbound(), List.of()),
-          Objects.requireNonNullElse(request.blockInbound(), List.of()));
-    }
-    if (request.delayedPeers() != null || request.networkDelayMs() != null) {
-      long delayMs = Objects.requireNonNullElse(request.networkDelayMs(), 0L);
-      FieldChecks.requireRange("networkDelayMs", delayMs, 0, FaultRequest.MAX_NETWORK_DELAY_MS);
-      links.setDelayedPeers(
-          Objects.requireNonNullElse(request.delayedPeers(), List.of()),
-          Duration.ofMillis(delayMs).toNanos());
-    }
-    if (request.fsyncDelayMs() != null) {
-      FieldChecks.requireRange("fsyncDelayMs", request.fsyncDelayMs(), 0, MAX_FSYNC_DELAY_MS);
-      diskFaults.setSyncDelay(Duration.ofMillis(request.fsyncDelayMs()));
-    }
-    if (request.diskFull() != null) {
-      diskFaults.setDiskFull(request.diskFull());
-    }
-    if (request.clockStepMs() != null || request.venueSettings() != null) {
-      server.injectVenueFault(request);
-    }
-    LOG.info("injected {}", request);
   }
 
   @Override

@@ -15,7 +15,7 @@ import io.leglock.protocol.market.Manifest;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.NamedAccount;
 import io.leglock.protocol.market.TradingStatus;
-import io.leglock.runtime.ServerContext;
+import io.leglock.runtime.AdminRoutes;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.ScheduleConfig;
@@ -105,8 +105,7 @@ class ConfigRollbackTest {
     assertThat(cluster.nodes[4].store.findRollbackReason()).isPresent();
     assertThatThrownBy(
             () ->
-                ServerContext.requireCurrentAdmin(
-                    cluster.nodes[4].store, ADMIN_TOKEN, cluster.nowNs))
+                AdminRoutes.requireCurrentAdmin(cluster.nodes[4].store, ADMIN_TOKEN, cluster.nowNs))
         .isInstanceOf(ProblemException.class);
   }
 
@@ -124,8 +123,7 @@ class ConfigRollbackTest {
 
     for (Node node : cluster.nodes) {
       assertThat(node.hasLease()).isFalse();
-      assertThatCode(
-              () -> ServerContext.requireCurrentAdmin(node.store, ADMIN_TOKEN, cluster.nowNs))
+      assertThatCode(() -> AdminRoutes.requireCurrentAdmin(node.store, ADMIN_TOKEN, cluster.nowNs))
           .doesNotThrowAnyException();
     }
   }
@@ -154,8 +152,7 @@ class ConfigRollbackTest {
     revokeAdminToken();
 
     assertThatThrownBy(
-            () ->
-                ServerContext.requireCurrentAdmin(cluster.nodes[4].store, ADMIN_TOKEN, suspendedNs))
+            () -> AdminRoutes.requireCurrentAdmin(cluster.nodes[4].store, ADMIN_TOKEN, suspendedNs))
         .isInstanceOf(ProblemException.class);
   }
 
@@ -274,8 +271,7 @@ class ConfigRollbackTest {
     assertStopped("the log of shard");
     assertThatCode(
             () ->
-                ServerContext.requireCurrentAdmin(
-                    cluster.nodes[4].store, ADMIN_TOKEN, cluster.nowNs))
+                AdminRoutes.requireCurrentAdmin(cluster.nodes[4].store, ADMIN_TOKEN, cluster.nowNs))
         .doesNotThrowAnyException();
   }
 
