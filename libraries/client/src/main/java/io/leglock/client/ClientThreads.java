@@ -12,26 +12,16 @@ import java.util.stream.IntStream;
  */
 public final class ClientThreads implements AutoCloseable {
   private final List<EventThread> threads;
-  private final Metrics metrics;
+  private final Metrics metrics = new Metrics();
   private final AtomicInteger clientCount = new AtomicInteger();
 
   public ClientThreads(int count) {
-    this(createThreads(count), new Metrics());
-  }
-
-  private ClientThreads(List<EventThread> threads, Metrics metrics) {
-    this.metrics = metrics;
-    this.threads = threads;
+    threads = createThreads(count);
   }
 
   /** Returns a thread, on which a caller may run an actor of its own beside the clients. */
   public EventThread getEventThread(int index) {
     return threads.get(index);
-  }
-
-  /** Returns a view whose clients all run on thread {@code index}. Closing it closes that one. */
-  public ClientThreads selectThread(int index) {
-    return new ClientThreads(List.of(threads.get(index)), metrics);
   }
 
   /** Returns the metrics of all the clients together. */

@@ -19,9 +19,6 @@ import java.util.Arrays;
 public final class IdLayout {
   public static final int HEADER_BYTES = 8;
 
-  /** The size of the longest ID that {@link Catalog} accepts. */
-  public static final int MAX_VALID_BYTES = HEADER_BYTES + GroupId.MAX_LENGTH;
-
   private static final int EPOCH_DAY = 4;
   private static final int KIND_AND_LENGTH = 6;
   private static final int UUID_FLAG = 1 << 15;
