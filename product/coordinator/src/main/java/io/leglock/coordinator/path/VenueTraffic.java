@@ -46,8 +46,9 @@ final class VenueTraffic {
   /** In {@link #addSample}, the first allocation would deoptimize the path of a submission. */
   private void halveCounts() {
     sampleCount /= 2;
-    Map<Integer, Integer> halves = new HashMap<>();
-    countsByVenue.forEach((venue, count) -> halves.put(venue, count / 2));
-    halves.forEach(countsByVenue::put);
+    Map<Integer, Integer> decrements = new HashMap<>();
+    countsByVenue.forEach((venue, count) -> decrements.put(venue, count / 2 - count));
+    // The map rejects a put of its initial value 0, but an addition that reaches 0 removes the key.
+    decrements.forEach(countsByVenue::addAndGet);
   }
 }
