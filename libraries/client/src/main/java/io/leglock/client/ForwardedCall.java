@@ -8,6 +8,7 @@ import io.leglock.protocol.message.EncodedMessage;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
+import io.leglock.protocol.message.client.CreditQuery;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedQuery;
 import io.leglock.protocol.message.client.ForwardedRequest;
@@ -66,6 +67,8 @@ final class ForwardedCall extends PageRequest {
       requestedShard = query.shard();
     } else if (request instanceof TradeDateRequest dates) {
       requestedShard = dates.shard();
+    } else if (request instanceof CreditQuery query) {
+      requestedShard = query.shard();
     } else if (request instanceof WaiverRequest waiver) {
       requestedShard = waiver.shard();
     } else if (request instanceof RecoveryRequest recovery) {

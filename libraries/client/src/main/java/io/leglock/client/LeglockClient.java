@@ -2,6 +2,7 @@ package io.leglock.client;
 
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.credit.CreditUse;
 import io.leglock.protocol.feed.FeedFilter;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Group;
@@ -377,6 +378,14 @@ public final class LeglockClient implements AutoCloseable {
    */
   public CompletableFuture<List<List<Integer>>> listAvailableVenuesByShard() {
     return shards.listAvailableVenuesByShard();
+  }
+
+  /**
+   * Reads the use on {@code tradeDate} of each credit limit of {@code account}. For {@link
+   * #ALL_ACCOUNTS}, it omits an account's separate limit until that account has used it.
+   */
+  public CompletableFuture<List<CreditUse>> listCreditUses(int account, LocalDate tradeDate) {
+    return shards.listCreditUses(account, tradeDate);
   }
 
   /** Reads the state and the outcome count of every trade date. */

@@ -2,8 +2,11 @@ package io.leglock.client;
 
 import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.cluster.TradeDateStatus;
+import io.leglock.protocol.credit.CreditUse;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.client.ClientReply;
+import io.leglock.protocol.message.client.CreditQuery;
+import io.leglock.protocol.message.client.CreditReply;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.LimitRefusal;
 import io.leglock.protocol.message.client.RecoveryReply;
@@ -15,10 +18,13 @@ import io.leglock.protocol.message.client.VenueStateQuery;
 import io.leglock.protocol.message.client.VenueStateReply;
 import io.leglock.protocol.message.client.WaiverReply;
 import io.leglock.protocol.message.client.WaiverRequest;
+import io.leglock.protocol.validation.FieldChecks;
 import io.leglock.transport.ActorHost;
 import java.time.LocalDate;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -112,6 +118,30 @@ final class ShardOperations {
                 replies.stream()
                     .map(reply -> ((VenueStateReply) reply).availableVenues())
                     .toList());
+  }
+
+  CompletableFuture<List<CreditUse>> listCreditUses(int account, LocalDate tradeDate) {
+    FieldChecks.requireRange("account", account, LeglockClient.ALL_ACCOUNTS, Integer.MAX_VALUE - 1);
+    int epochDay = TradeDates.toEpochDay(tradeDate);
+    BiFunction<Integer, Long, ClusterRequest> requestFactory =
+        (shard, deadlineNs) ->
+            new ClusterRequest(
+                shard,
+                (attemptId, link) -> new CreditQuery(attemptId, shard, account, epochDay),
+                deadlineNs);
+    return calls
+        .getTopology()
+        .thenCompose(topology -> calls.askAllShards(topology, requestFactory))
+        .thenApplyAsync(ShardOperations::sumCreditUses);
+  }
+
+  private static List<CreditUse> sumCreditUses(List<ClientReply> replies) {
+    SortedMap<CreditUse, CreditUse> sums =
+        new TreeMap<>(Comparator.comparing(CreditUse::name).thenComparingInt(CreditUse::account));
+    replies.stream()
+        .flatMap(reply -> ((CreditReply) reply).uses().stream())
+        .forEach(use -> sums.merge(use, use, CreditUse::addUse));
+    return List.copyOf(sums.values());
   }
 
   CompletableFuture<List<Integer>> waiveVenues(List<Integer> venues) {

@@ -34,6 +34,7 @@ public final class LeglockCommand {
           NodeCommand.class,
           TokenCommand.class,
           LimitCommand.class,
+          CreditCommand.class,
           MarketsCommand.class,
           VenueCommand.class,
           KillSwitchCommand.class,

@@ -39,6 +39,8 @@ final class ConfigDiff {
           "name",
           "limits",
           "accounts",
+          "creditLimits",
+          "name",
           "schedules",
           "venue");
 

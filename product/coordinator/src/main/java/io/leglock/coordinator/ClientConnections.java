@@ -17,6 +17,7 @@ import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.client.CallAuthorizer;
 import io.leglock.protocol.message.client.ClientRequest;
+import io.leglock.protocol.message.client.CreditQuery;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedQuery;
 import io.leglock.protocol.message.client.FeedTailQuery;
@@ -254,6 +255,11 @@ final class ClientConnections {
       ShardReplica shard = findShardOrReply(requester, dates.shard());
       if (shard != null) {
         shard.changeTradeDate(requester, dates);
+      }
+    } else if (request instanceof CreditQuery query) {
+      ShardReplica shard = findShardOrReply(requester, query.shard());
+      if (shard != null) {
+        shard.readCredit(requester, query);
       }
     } else if (request instanceof RefusalQuery query) {
       ShardReplica shard = findShardOrReply(requester, query.shard());

@@ -17,6 +17,7 @@ import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.market.Resubmissions;
 import io.leglock.protocol.message.ShardMessage;
+import io.leglock.protocol.message.client.CreditQuery;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedQuery;
 import io.leglock.protocol.message.client.FeedTailQuery;
@@ -158,6 +159,14 @@ final class ShardReplica {
     if (localLeader != null) {
       action.accept(localLeader);
     }
+  }
+
+  void readCredit(Requester requester, CreditQuery query) {
+    Runnable read =
+        () ->
+            new CreditReader(lane.policy.creditLimits(), state.getCredit())
+                .sendUses(requester, query);
+    runAtLeader(requester, leader -> leader.readLinearizably(requester, read));
   }
 
   void changeTradeDate(Requester requester, TradeDateRequest request) {

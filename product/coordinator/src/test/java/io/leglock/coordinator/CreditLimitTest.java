@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
-import io.leglock.coordinator.state.CreditCounter;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.credit.CreditLimit;
 import io.leglock.protocol.feed.AccountSet;
@@ -266,12 +265,9 @@ class CreditLimitTest {
   }
 
   private long sumUsedAmounts() {
-    long sum = 0;
-    for (ScriptedShard script : shards.scripts) {
-      CreditCounter counter =
-          script.shard.lifecycle.state.getCredit().findCounter(LIMIT.computeCounterId(0, TODAY));
-      sum += counter == null ? 0 : counter.getUsedAmount();
-    }
-    return sum;
+    long counterId = LIMIT.computeCounterId(0, TODAY);
+    return shards.scripts.stream()
+        .mapToLong(script -> script.shard.lifecycle.state.getCredit().getUsedAmount(counterId))
+        .sum();
   }
 }

@@ -5,10 +5,14 @@ import static io.leglock.protocol.validation.FieldChecks.requireRange;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.market.Markets;
+import io.leglock.runtime.config.AccountRanges;
 import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.CreditLimitConfig;
 import io.leglock.runtime.config.ShardConfig;
 import io.leglock.runtime.config.VenueConfig;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +41,7 @@ public final class ClusterSpec {
   @Nullable Boolean tls;
   @Nullable String secret;
   @Nullable Markets markets;
+  List<CreditLimitConfig> creditLimits = List.of();
   private boolean hasSeparateHosts;
   private int laneCount;
   private int replicaCount;
@@ -129,6 +134,15 @@ public final class ClusterSpec {
     return setVenueCount(catalog.venueCount())
         .setSymbolCount(catalog.symbolCount())
         .setAccountCount(catalog.accountCount());
+  }
+
+  /** Gives each account a credit limit of {@code maxNotional} USD. */
+  public ClusterSpec setCreditLimit(BigDecimal maxNotional) {
+    creditLimits =
+        List.of(
+            new CreditLimitConfig(
+                "default", List.of(AccountRanges.ALL), true, maxNotional, null, null, null));
+    return this;
   }
 
   public ClusterSpec setFaultControl(boolean enabled) {

@@ -115,6 +115,7 @@ public final class ConfigClient {
     boolean needsCompletion =
         !new HashSet<>(next.tokens()).containsAll(current.tokens())
             || !next.limits().equals(current.limits())
+            || !next.creditLimits().equals(current.creditLimits())
             || !next.schedules().equals(current.schedules())
             || !Objects.equals(next.markets(), current.markets())
             || next.withRevision(current.revision()).equals(current);

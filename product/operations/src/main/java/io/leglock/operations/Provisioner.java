@@ -96,6 +96,7 @@ public final class Provisioner {
             shards,
             tokens,
             List.of(),
+            spec.creditLimits,
             List.of(),
             spec.markets == null ? null : spec.markets.getCatalog().manifest());
     if (spec.markets != null) {

@@ -154,6 +154,7 @@ class PlacementPlannerTest {
         List.of(),
         List.of(),
         List.of(),
+        List.of(),
         null);
   }
 

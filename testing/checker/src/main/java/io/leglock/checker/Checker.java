@@ -42,7 +42,7 @@ public final class Checker {
         nextPartition = store.getEndPartition();
       }
     }
-    return result.requireEvidence();
+    return result.finishAudit();
   }
 
   /** Audits the complete partitions of {@code store}, as many at once as fit in memory. */

@@ -41,7 +41,8 @@ public final class GeneratedRun {
           List.of(Split.ofAccounts("first accounts", 0, 4)),
           new RunBuilder().addFault(Fault.Kind.KILL, "C0", 2_000, 3_000).faults,
           true,
-          0);
+          0,
+          List.of());
 
   public final List<Request> requests = new ArrayList<>();
   public final List<VenueEvent> events = new ArrayList<>();

@@ -1,6 +1,7 @@
 package io.leglock.checker;
 
 import io.leglock.checker.model.AuditSettings;
+import io.leglock.checker.model.CreditBound;
 import io.leglock.checker.model.Fault;
 import io.leglock.checker.model.GroupKey;
 import io.leglock.checker.model.LegFill;
@@ -38,6 +39,7 @@ public final class RunBuilder {
   final List<Request> requests = new ArrayList<>();
   final List<VenueEvent> events = new ArrayList<>();
   final List<Fault> faults = new ArrayList<>();
+  final List<CreditBound> creditBounds = new ArrayList<>();
   private List<String> replicas = List.of("C0", "C1", "C2");
   boolean hasWitnesses = true;
   private int toleranceMs;
@@ -222,7 +224,8 @@ public final class RunBuilder {
             List.of(),
             faults,
             hasWitnesses,
-            0);
+            0,
+            creditBounds);
     AuditInput input =
         partitioner -> {
           requests.forEach(partitioner::addRequest);

@@ -26,6 +26,7 @@ import static io.leglock.checker.model.VenueEvent.Type.RESERVED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leglock.checker.model.CreditBound;
 import io.leglock.checker.model.Fault;
 import io.leglock.checker.model.GroupKey;
 import io.leglock.checker.model.LegFill;
@@ -41,6 +42,7 @@ import io.leglock.checker.result.Violations;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -162,6 +164,11 @@ class SafetyRulesTest {
               .addStreamEvent(1, 34, COMMITTED);
       case STREAM_WRONG_LEGS ->
           createFollowed(COMMITTED).addStreamEvent(0, 34, COMMITTED, OTHER_LEGS, FILLS);
+      case CREDIT_EXCEEDED -> {
+        RunBuilder run = createExecuted(COMMITTED);
+        run.creditBounds.add(new CreditBound("all", new TreeSet<>(), true, BigDecimal.TEN, 0, 0));
+        yield run;
+      }
       case LATE_DECISION -> createDecision(/* secondTtlMs= */ 0, /* decidedMs= */ 56);
     };
   }

@@ -29,6 +29,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -137,6 +138,12 @@ class CheckCommandTest {
       case STREAM_WRONG_ACCOUNT ->
           new Input(
               COMMITTED + STREAM_EVENT.replace("'follows':'A0007'", "'follows':'A0008'"), LEDGER);
+      case CREDIT_EXCEEDED -> {
+        String datedAccount = "'tradeDate':'2027-01-15','account'";
+        yield new Input(
+            COMMITTED.replace("'account'", datedAccount),
+            LEDGER.replace("'account'", datedAccount));
+      }
       case LATE_DECISION ->
           new Input(COMMITTED.replace("'legs'", "'decidedMicros':60000,'legs'"), LEDGER);
       case STREAM_WRONG_LEGS ->
@@ -177,7 +184,10 @@ class CheckCommandTest {
   @ParameterizedTest
   @EnumSource
   void exitsWithOneOnEachViolation(Rule rule) throws IOException {
-    provisionCluster(false);
+    BigDecimal creditLimit = BigDecimal.valueOf(rule == Rule.CREDIT_EXCEEDED ? 2_000 : 1_000_000);
+    Provisioner.provisionLocal(
+        new ClusterDirectory(directory),
+        new ClusterSpec().setVenueCount(2).setTls(false).setCreditLimit(creditLimit));
     writeInput(plantViolation(rule));
     FaultFile.write(
         directory.resolve("faults"),

@@ -139,7 +139,8 @@ class TagAndReasonEndToEndTest extends TradingFixture {
   }
 
   private LeglockClient connectClient() {
-    return ClusterClients.connectClient(cluster.directory, cluster.directory.readConfig(), ownToken);
+    return ClusterClients.connectClient(
+        cluster.directory, cluster.directory.readConfig(), ownToken);
   }
 
   /** Repeats the submission until it has an outcome or is invalid. */

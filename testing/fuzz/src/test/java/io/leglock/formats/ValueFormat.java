@@ -22,7 +22,7 @@ enum ValueFormat {
   LEDGER_GAP("participant.ledger.LedgerGap", "decode", null),
   CONFIG_POLL("runtime.config.replication.ConfigPoll", "decode", null),
   CONFIG_POLL_REPLY("runtime.config.replication.ConfigPoll$Reply", "decode", null),
-  CONFIG_ENTRY("runtime.config.replication.ConfigEntry", "decodeBytes", "encodeBytes"),
+  CONFIG_ENTRY("configlog.ConfigEntry", "decodeBytes", "encodeBytes"),
   MARKET_TABLE("protocol.market.MarketTable", "decodeBytes", null);
 
   private final String className;

@@ -165,6 +165,10 @@ public final class Simulation {
       liveness.checkFullRecovery();
     } else if (context.random().nextBoolean(0.25)) {
       new DataLoss(cluster, workload, faults, liveness).runWithDeposedLeader();
+    } else if (cluster.getShape().shardCount() > 1) {
+      workload.useLimitedAccount();
+      new RandomFaults(cluster, workload, faults).runPhase();
+      liveness.checkFullRecovery();
     }
   }
 

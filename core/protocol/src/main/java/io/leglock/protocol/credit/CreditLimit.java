@@ -33,10 +33,14 @@ public record CreditLimit(
     return notional.setScale(Math.max(0, notional.scale()));
   }
 
-  /** Returns the stored identity of this limit, which a change of its amount or accounts keeps. */
+  /**
+   * Returns the stored identity of this limit, which a change of its amount or accounts keeps. It
+   * has 62 bits, so that no counter ID overflows.
+   */
   public long computeId() {
     return Hashing.komihash5_0()
-        .hashCharsToLong(name + "/" + currency + "/" + perAccount + "/" + sinceMs);
+            .hashCharsToLong(name + "/" + currency + "/" + perAccount + "/" + sinceMs)
+        >>> 2;
   }
 
   /** Returns the identity of the counter to which a group of {@code account} adds. */

@@ -3,6 +3,8 @@ package io.leglock.protocol.message;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.codec.MalformedDataException;
+import io.leglock.protocol.message.client.CreditQuery;
+import io.leglock.protocol.message.client.CreditReply;
 import io.leglock.protocol.message.client.FeedAck;
 import io.leglock.protocol.message.client.FeedMark;
 import io.leglock.protocol.message.client.FeedPage;
@@ -121,6 +123,8 @@ public enum MessageType {
   RATE_PERMIT_REQUEST(35, 7, RatePermitRequest::decode),
   RATE_PERMIT_REPLY(36, 7, RatePermitReply::decode),
   CREDIT_REPORT(115, 7, CreditReport::decode),
+  CREDIT_QUERY(116, 7, CreditQuery::decode),
+  CREDIT_REPLY(117, 7, CreditReply::decode),
   CONFIG_MESSAGE(37, 7, ConfigMessage::decode),
   INTENT_REQUEST(38, 7, IntentRequest::decode),
   INTENT_REPORT(39, 7, IntentReport::decode),

@@ -59,6 +59,7 @@ public record ClusterConfig(
     List<ShardConfig> shards,
     List<TokenConfig> tokens,
     List<LimitConfig> limits,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<CreditLimitConfig> creditLimits,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ScheduleConfig> schedules,
     @Nullable Manifest markets) {
   public static final int FORMAT_VERSION = 1;
@@ -83,6 +84,7 @@ public record ClusterConfig(
     requirePresent("tokens", tokens);
     gateways = Objects.requireNonNullElse(gateways, List.of());
     limits = Objects.requireNonNullElse(limits, List.of());
+    creditLimits = Objects.requireNonNullElse(creditLimits, List.of());
     schedules = Objects.requireNonNullElse(schedules, List.of());
     requireRange("revision", revision, FIRST_REVISION, Long.MAX_VALUE);
     requireRange("laneCount", laneCount, 1, MAX_LANE_COUNT);
@@ -103,10 +105,14 @@ public record ClusterConfig(
       validateAccounts(
           tokens,
           limits,
+          creditLimits,
           Markets.of(new Catalog(venues.size(), symbolCount, accountCount), Map.of()));
     } else {
       validateManifest(markets, venues.size());
     }
+    requireRange("size of creditLimits", creditLimits.size(), 0, CreditLimitConfig.MAX_LIMIT_COUNT);
+    requireDistinct(
+        "creditLimits.name", creditLimits.stream().map(CreditLimitConfig::name).toList());
     requireDistinct("token name", tokens.stream().map(TokenConfig::name).toList());
     requireDistinct("token sha256", tokens.stream().map(TokenConfig::sha256).toList());
   }
@@ -224,14 +230,19 @@ public record ClusterConfig(
 
   /** Throws if a token or a limit names an account that {@code knownMarkets} lacks. */
   public void validateAccounts(Markets knownMarkets) {
-    validateAccounts(tokens, limits, knownMarkets);
+    validateAccounts(tokens, limits, creditLimits, knownMarkets);
   }
 
   private static void validateAccounts(
-      List<TokenConfig> tokens, List<LimitConfig> limits, Markets markets) {
-    Stream.concat(
+      List<TokenConfig> tokens,
+      List<LimitConfig> limits,
+      List<CreditLimitConfig> creditLimits,
+      Markets markets) {
+    Stream.of(
+            creditLimits.stream().flatMap(limit -> limit.accounts().stream()),
             tokens.stream().flatMap(token -> token.accounts().stream()),
             limits.stream().map(LimitConfig::accounts))
+        .flatMap(ranges -> ranges)
         .forEach(range -> AccountRanges.parseRange(range, markets));
     LimitConfig.resolveLimits(limits, markets);
   }
@@ -248,7 +259,8 @@ public record ClusterConfig(
         schedules.stream()
             .collect(
                 Collectors.toUnmodifiableMap(
-                    entry -> NameFormat.VENUE.parse(entry.venue()), ScheduleConfig::toSchedule)));
+                    entry -> NameFormat.VENUE.parse(entry.venue()), ScheduleConfig::toSchedule)),
+        creditLimits.stream().map(limit -> limit.toLimit(knownMarkets)).toList());
   }
 
   /** Returns the next revision, with other coordinator nodes and placement. */
@@ -279,6 +291,10 @@ public record ClusterConfig(
 
   public ClusterConfig withLimits(List<LimitConfig> newLimits) {
     return createSuccessor(next -> next.limits = newLimits);
+  }
+
+  public ClusterConfig withCreditLimits(List<CreditLimitConfig> newLimits) {
+    return createSuccessor(next -> next.creditLimits = newLimits);
   }
 
   public ClusterConfig withSchedules(List<ScheduleConfig> newSchedules) {
@@ -312,6 +328,7 @@ public record ClusterConfig(
           copy.clusterVersion = null;
           copy.tokens = List.of();
           copy.limits = List.of();
+          copy.creditLimits = List.of();
           copy.schedules = List.of();
         });
   }
@@ -331,6 +348,7 @@ public record ClusterConfig(
           copy.spareTimeoutSeconds = source.spareTimeoutSeconds;
           copy.tokens = source.tokens;
           copy.limits = source.limits;
+          copy.creditLimits = source.creditLimits;
           copy.schedules = source.schedules;
           copy.markets = source.markets;
         });

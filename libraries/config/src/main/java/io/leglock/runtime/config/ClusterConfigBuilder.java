@@ -18,6 +18,7 @@ final class ClusterConfigBuilder {
   List<ShardConfig> shards;
   List<TokenConfig> tokens;
   List<LimitConfig> limits;
+  List<CreditLimitConfig> creditLimits;
   List<ScheduleConfig> schedules;
   @Nullable Manifest markets;
 
@@ -34,6 +35,7 @@ final class ClusterConfigBuilder {
     shards = source.shards();
     tokens = source.tokens();
     limits = source.limits();
+    creditLimits = source.creditLimits();
     schedules = source.schedules();
     markets = source.markets();
   }
@@ -57,6 +59,7 @@ final class ClusterConfigBuilder {
         shards,
         tokens,
         limits,
+        creditLimits,
         schedules,
         markets);
   }

@@ -133,7 +133,7 @@ public record LimitConfig(
     return normalizeLimit("maxGroupNotionalByCurrency." + currency, limit);
   }
 
-  private static BigDecimal normalizeLimit(String field, BigDecimal value) {
+  static BigDecimal normalizeLimit(String field, BigDecimal value) {
     BigDecimal limit = Decimals.normalizePositive(field, value);
     if (limit.scale() > 0 && limit.precision() > MAX_FRACTION_PRECISION) {
       throw new IllegalArgumentException(

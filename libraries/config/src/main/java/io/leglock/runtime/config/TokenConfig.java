@@ -39,13 +39,9 @@ public record TokenConfig(
   }
 
   public TokenConfig {
-    requirePresent("name", name);
+    validateName(name);
     requirePresent("sha256", sha256);
     requirePresent("accounts", accounts);
-    if (!NAME_PATTERN.matcher(name).matches()) {
-      throw new IllegalArgumentException(
-          "name \"" + name + "\" is invalid: expected 1 to 64 letters, digits, '.', '_' or '-'");
-    }
     if (!SHA256_PATTERN.matcher(sha256).matches()) {
       // The message omits the value, which may be a token pasted by mistake.
       throw new IllegalArgumentException(
@@ -60,6 +56,14 @@ public record TokenConfig(
       throw new IllegalArgumentException(
           "token \"%s\" has role: %s, admin: %s and gateway: %s: expected the role reader, trader or risk, and neither of the others"
               .formatted(name, role.formatName(), admin, gateway));
+    }
+  }
+
+  static void validateName(String name) {
+    requirePresent("name", name);
+    if (!NAME_PATTERN.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "name \"" + name + "\" is invalid: expected 1 to 64 letters, digits, '.', '_' or '-'");
     }
   }
 

@@ -3,6 +3,7 @@ package io.leglock.coordinator.leader;
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.state.Command;
+import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.credit.CreditLimit;
 import io.leglock.protocol.group.FillLayout;
@@ -115,16 +116,19 @@ final class CreditGate {
   }
 
   /**
-   * Proposes the charge that must directly precede the COMMIT of {@code group}, or returns false.
-   * The amounts stay held until that COMMIT or an abort is applied.
+   * Replaces the estimate of {@code group} by the notional of its fills, and proposes the charge
+   * that must directly precede its COMMIT. Returns false if that exceeds a balance.
    */
   boolean tryChargeFills(LeaderGroupState group, FillCollector fillCollector) {
-    releaseHold(group);
+    CreditHold estimate = group.creditHold;
+    releaseEstimate(group);
     if (!hasLimits()) {
       return true;
     }
     GroupView terms = group.getTerms();
-    if (!tryStartCheck(terms)) {
+    if (estimate != null && estimate.version == positions.getVersion()) {
+      checked.setPositions(estimate.getPositions());
+    } else if (!tryStartCheck(terms)) {
       return false;
     }
     if (checked.isEmpty()) {
@@ -133,15 +137,21 @@ final class CreditGate {
     if (!tryAddFills(terms, fillCollector.decodeFills(group)) || checked.findShortage() >= 0) {
       return false;
     }
+    checked.acquireAmounts();
     Encoder command = Command.ChargeCredit.writeHeader(log.startCommand(), group.getSequence());
     int chargesStart = command.startLengthPrefix();
     checked.writeCharges(command);
     command.finishLengthPrefix(chargesStart);
-    holdCheckedAmounts(group);
     return true;
   }
 
-  void releaseHold(LeaderGroupState group) {
+  /** A proposed charge is applied before the abort, so {@code open} has it. */
+  void onAbort(LeaderGroupState group, OpenGroup open) {
+    releaseEstimate(group);
+    positions.refundGroup(open);
+  }
+
+  private void releaseEstimate(LeaderGroupState group) {
     CreditHold hold = group.creditHold;
     if (hold != null) {
       group.creditHold = null;
@@ -154,7 +164,8 @@ final class CreditGate {
     int epochDay = positions.resolveEpochDay(group.id().epochDay());
     CreditPosition[] found = positions.findPositions(group.getAccount(), epochDay);
     if (found != null) {
-      checked.resetPositions(found);
+      checked.setPositions(found);
+      checked.version = positions.getVersion();
     }
     return found != null;
   }

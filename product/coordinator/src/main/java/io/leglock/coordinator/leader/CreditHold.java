@@ -2,19 +2,32 @@ package io.leglock.coordinator.leader;
 
 import io.leglock.coordinator.state.CreditCharge;
 import io.leglock.protocol.codec.Encoder;
-import java.util.Arrays;
 
 /** The amounts of one group in its account's {@link CreditPosition}s. It is reused. */
 final class CreditHold {
   private CreditPosition[] positions = new CreditPosition[0];
   private long[] amounts = new long[1];
 
-  void resetPositions(CreditPosition[] newPositions) {
+  /** The {@link CreditPositions#getVersion} of the positions. */
+  int version;
+
+  void setPositions(CreditPosition[] newPositions) {
     positions = newPositions;
     if (amounts.length < positions.length) {
       amounts = new long[positions.length];
     }
-    Arrays.fill(amounts, 0);
+    for (int index = 0; index < positions.length; index++) {
+      amounts[index] = 0;
+    }
+  }
+
+  /** Loads the first position, of which a hold that a group owns has at least one. */
+  int prefetchPosition() {
+    return (int) (amounts[0] + positions[0].getBalance() + positions[0].counterId);
+  }
+
+  CreditPosition[] getPositions() {
+    return positions;
   }
 
   boolean isEmpty() {
@@ -53,13 +66,13 @@ final class CreditHold {
 
   void acquireAmounts() {
     for (int index = 0; index < positions.length; index++) {
-      positions[index].heldAmount += amounts[index];
+      positions[index].addUsedAmount(amounts[index]);
     }
   }
 
   void releaseAmounts() {
     for (int index = 0; index < positions.length; index++) {
-      positions[index].heldAmount -= amounts[index];
+      positions[index].addUsedAmount(-amounts[index]);
     }
   }
 

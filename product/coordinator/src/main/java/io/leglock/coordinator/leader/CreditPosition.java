@@ -1,16 +1,15 @@
 package io.leglock.coordinator.leader;
 
-import io.leglock.coordinator.state.CreditCounter;
 import io.leglock.coordinator.state.CreditTable;
 import io.leglock.coordinator.state.CreditTransfers;
 import io.leglock.protocol.credit.CreditEpoch;
 import io.leglock.protocol.credit.CreditLimit;
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The leader's view of one {@link CreditCounter}, which includes the commands that it has proposed.
- * They apply in order or not at all, so a COMMIT may depend on an earlier one that is not applied.
+ * The leader's view of one counter of a {@link CreditTable}, which includes the commands that it
+ * has proposed. They apply in order or not at all, so a COMMIT may depend on an earlier one that is
+ * not applied.
  */
 final class CreditPosition {
   final long counterId;
@@ -24,15 +23,14 @@ final class CreditPosition {
   /** The peers that have reported a balance of at least 0 in this epoch. None can go below it. */
   private final BitSet solventPeers = new BitSet();
 
-  private @Nullable CreditCounter counter;
   private CreditLimit limit;
   private long share;
   private long allowance;
   private boolean isLimitOutdated;
   private boolean isUsable;
 
-  /** The sum of the {@link CreditHold}s. */
-  long heldAmount;
+  /** The charges that are proposed and not refunded, and the estimates of undecided groups. */
+  private long usedAmount;
 
   /** Until {@link #exhaustedUntilNs}, a group above this amount is refused without a request. */
   long unusedAmount;
@@ -47,8 +45,8 @@ final class CreditPosition {
     this.table = table;
     this.shard = shard;
     this.shardCount = shardCount;
-    this.counter = table.findCounter(counterId);
-    this.transfers = counter == null ? new CreditTransfers() : counter.copyTransfers();
+    this.usedAmount = table.getUsedAmount(counterId);
+    this.transfers = table.copyTransfers(counterId);
     this.limit = limit;
     setLimit(limit);
   }
@@ -100,12 +98,12 @@ final class CreditPosition {
                 || solventPeers.cardinality() == shardCount - 1);
   }
 
-  /** Returns the committed and the held amount. */
   long getUsedAmount() {
-    if (counter == null) {
-      counter = table.findCounter(counterId);
-    }
-    return heldAmount + (counter == null ? 0 : counter.getUsedAmount());
+    return usedAmount;
+  }
+
+  void addUsedAmount(long amount) {
+    usedAmount += amount;
   }
 
   long getBalance() {

@@ -3,6 +3,7 @@ package io.leglock.coordinator.leader;
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.state.CreditTable;
+import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.protocol.credit.CreditLimit;
 import io.leglock.protocol.group.TradeDates;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ final class CreditPositions {
   private int cachedMinEpochDay;
   private long clockReadNs = Long.MIN_VALUE;
   private int currentEpochDay;
+  private int version;
 
   CreditPositions(ShardContext context) {
     this.shard = context.shard();
@@ -42,7 +44,9 @@ final class CreditPositions {
   int resolveEpochDay(int tradeEpochDay) {
     if (clockReadNs != lane.getNowNs()) {
       clockReadNs = lane.getNowNs();
-      currentEpochDay = (int) TimeUnit.MILLISECONDS.toDays(lane.getUnixTimeMs());
+      int epochDay = (int) TimeUnit.MILLISECONDS.toDays(lane.getUnixTimeMs());
+      version += epochDay == currentEpochDay ? 0 : 1;
+      currentEpochDay = epochDay;
     }
     return tradeEpochDay == TradeDates.NONE ? currentEpochDay : tradeEpochDay;
   }
@@ -80,6 +84,23 @@ final class CreditPositions {
     return null;
   }
 
+  /** A position that is created later reads the refund from the table. */
+  void refundGroup(OpenGroup open) {
+    for (int index = 0; index < open.getChargeCount(); index++) {
+      CreditPosition position = positionsById.get(open.getChargedCounterId(index));
+      if (position != null) {
+        position.addUsedAmount(-open.getChargedAmount(index));
+      }
+    }
+  }
+
+  /** Returns a number that changes when {@link #findPositions} may give another result. */
+  int getVersion() {
+    resolveEpochDay(TradeDates.NONE);
+    refreshCache();
+    return version;
+  }
+
   @SuppressWarnings("ReferenceEquality")
   private void refreshCache() {
     List<CreditLimit> limits = lane.getPolicy().creditLimits();
@@ -89,6 +110,7 @@ final class CreditPositions {
       cachedLimits = limits;
       cachedMinEpochDay = table.getMinEpochDay();
       cacheByAccountAndDay.clear();
+      version++;
       positionsById.values().removeIf(position -> position.epochDay < cachedMinEpochDay);
     }
   }
@@ -115,7 +137,7 @@ final class CreditPositions {
     CreditPosition position = positionsById.get(counterId);
     if (position == null
         && (Math.max(positionsById.size(), table.getCounterCount()) < MAX_COUNTER_COUNT
-            || table.findCounter(counterId) != null)) {
+            || table.hasCounter(counterId))) {
       int shardCount = lane.getTopology().shards().size();
       position = new CreditPosition(table, limit, account, epochDay, shard, shardCount);
       positionsById.put(counterId, position);

@@ -162,7 +162,7 @@ final class LeaderGroupState {
   }
 
   int prefetchBytes() {
-    return RowBytes.prefetchArray(bytes);
+    return RowBytes.prefetchArray(bytes) + (creditHold == null ? 0 : creditHold.prefetchPosition());
   }
 
   long getSequence() {

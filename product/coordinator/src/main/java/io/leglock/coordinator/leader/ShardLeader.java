@@ -191,7 +191,6 @@ public final class ShardLeader implements GroupListener {
   @Override
   public void onCommitDecided(OpenGroup open) {
     LeaderGroupState group = groups.getGroup(open.getSequence());
-    credit.releaseHold(group);
     stageTimer.onCommitDecided(group);
     settlement.sendConfirms(group);
   }
@@ -204,7 +203,7 @@ public final class ShardLeader implements GroupListener {
       stageTimer.onCommitted(group);
       metrics.countCommit(lane.getNowNs() - group.admittedNs);
     } else {
-      credit.releaseHold(group);
+      credit.onAbort(group, open);
       admission.onAbort(group, abortReason);
       metrics.countAbort(abortReason);
     }

@@ -2,31 +2,59 @@ package io.leglock.coordinator.state;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.codec.LittleEndian;
 import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.credit.CreditEpoch;
-import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
-import org.agrona.collections.Long2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
- * The {@link CreditCounter}s of a {@link ShardState}. The log has each amount, so no replica reads
- * its own config.
+ * A shard's replicated counters: one for each shared credit limit or limited account, and date. The
+ * log has each amount, so no replica reads its own config.
  */
 public final class CreditTable {
   /** Dates are pruned by their count, so a clock that is far ahead deletes no date in use. */
   static final int MAX_DATE_COUNT = 12;
 
-  private final Long2ObjectHashMap<CreditCounter> countersById = new Long2ObjectHashMap<>();
+  /** Far above any limit. Only a recovery, which adds without a check, can reach it. */
+  private static final long MAX_USED_AMOUNT = Long.MAX_VALUE / 4;
+
+  private static final long NO_COUNTER = -1;
+
+  private record Counter(int epochDay, CreditTransfers transfers) {}
+
+  private final NavigableMap<Long, Counter> countersById = new TreeMap<>();
+
+  /** Has the keys of {@link #countersById}. A charge touches one cache line of it. */
+  private final Long2LongHashMap usedAmountById = new Long2LongHashMap(NO_COUNTER);
+
   private final NavigableSet<Integer> epochDays = new TreeSet<>();
   private final Decoder charges = new Decoder(new byte[0]);
   private int minEpochDay;
   private long recoveredAtMs;
 
-  public @Nullable CreditCounter findCounter(long counterId) {
-    return countersById.get(counterId);
+  public boolean hasCounter(long counterId) {
+    return usedAmountById.containsKey(counterId);
+  }
+
+  /** Returns the notional of the groups that have a COMMIT decision and have not aborted. */
+  public long getUsedAmount(long counterId) {
+    return Math.max(0, usedAmountById.get(counterId));
+  }
+
+  public CreditTransfers copyTransfers(long counterId) {
+    Counter counter = countersById.get(counterId);
+    return counter == null ? new CreditTransfers() : counter.transfers.copyTransfers();
+  }
+
+  /** Returns the stored IDs from {@code firstId} to {@code lastId}, inclusive. */
+  public Set<Long> listCounterIds(long firstId, long lastId) {
+    return countersById.subMap(firstId, true, lastId, true).keySet();
   }
 
   public int getCounterCount() {
@@ -47,6 +75,11 @@ public final class CreditTable {
     recoveredAtMs = Math.max(recoveredAtMs + 1, timeMs);
   }
 
+  /** Loads the counter of the first {@link CreditCharge} in the slice of {@code buffer}. */
+  int prefetchCounter(byte[] buffer, int offset, int length) {
+    return length < Long.BYTES ? 0 : (int) usedAmountById.get(LittleEndian.getLong(buffer, offset));
+  }
+
   /** Adds the {@link CreditCharge}s in the slice of {@code buffer}, on behalf of {@code open}. */
   void chargeGroup(OpenGroup open, byte[] buffer, int offset, int length) {
     for (charges.wrap(buffer, offset, length); charges.hasRemaining(); ) {
@@ -58,57 +91,59 @@ public final class CreditTable {
     }
   }
 
-  /** Reverses {@link #chargeGroup}. */
+  /** Reverses {@link #chargeGroup}, for a group that is about to be removed. */
   void refundGroup(OpenGroup open) {
     for (int index = 0; index < open.getChargeCount(); index++) {
-      CreditCounter counter = countersById.get(open.getChargedCounterId(index));
-      if (counter != null) {
-        counter.addAmount(-open.getChargedAmount(index));
+      long counterId = open.getChargedCounterId(index);
+      if (hasCounter(counterId)) {
+        usedAmountById.put(counterId, getUsedAmount(counterId) - open.getChargedAmount(index));
       }
     }
-    open.clearCharges();
   }
 
   void addAmount(long counterId, int epochDay, long amount) {
-    getOrCreateCounter(counterId, epochDay).addAmount(amount);
+    long usedAmount = usedAmountById.get(counterId);
+    if (usedAmount == NO_COUNTER) {
+      addCounter(counterId, new Counter(epochDay, new CreditTransfers()), amount);
+    } else {
+      usedAmountById.put(counterId, Math.min(MAX_USED_AMOUNT, usedAmount + amount));
+    }
   }
 
   void updateTransfers(
       long counterId, int epochDay, CreditEpoch epoch, int peer, long given, long received) {
-    CreditTransfers transfers = getOrCreateCounter(counterId, epochDay).transfers;
-    transfers.tryAdvanceEpoch(epoch);
-    transfers.raiseTotals(peer, given, received);
+    addAmount(counterId, epochDay, 0);
+    Counter counter = countersById.get(counterId);
+    if (counter != null) {
+      counter.transfers.tryAdvanceEpoch(epoch);
+      counter.transfers.raiseTotals(peer, given, received);
+    }
   }
 
   /** The counter of a pruned date is not stored. */
-  private CreditCounter getOrCreateCounter(long counterId, int epochDay) {
-    CreditCounter counter = countersById.get(counterId);
-    if (counter == null) {
-      counter = new CreditCounter(counterId, epochDay, new CreditTransfers());
-      addCounter(counter);
-    }
-    return counter;
-  }
-
-  private void addCounter(CreditCounter counter) {
+  private void addCounter(long counterId, Counter counter, long usedAmount) {
     if (counter.epochDay < minEpochDay) {
       return;
     }
-    countersById.put(counter.id, counter);
+    countersById.put(counterId, counter);
+    usedAmountById.put(counterId, Math.max(0, usedAmount));
     if (epochDays.add(counter.epochDay) && epochDays.size() > MAX_DATE_COUNT) {
       minEpochDay = epochDays.first() + 1;
       epochDays.pollFirst();
       countersById.values().removeIf(stored -> stored.epochDay < minEpochDay);
+      usedAmountById.keySet().removeIf(id -> !countersById.containsKey(id));
     }
   }
 
   /** Writes this table's part of a snapshot, with the charges of {@code openGroups}. */
   void encodeTable(Encoder out, List<OpenGroup> openGroups) {
-    out.writeInt(minEpochDay).writeLong(recoveredAtMs);
-    out.writeList(
-        countersById.values().stream()
-            .sorted(Comparator.comparingLong(counter -> counter.id))
-            .toList());
+    out.writeInt(minEpochDay).writeLong(recoveredAtMs).writeInt(countersById.size());
+    countersById.forEach(
+        (id, counter) ->
+            out.writeFixedLong(id)
+                .writeInt(counter.epochDay)
+                .write(counter.transfers)
+                .writeLong(getUsedAmount(id)));
     out.writeInt(openGroups.stream().mapToInt(OpenGroup::getChargeCount).sum());
     for (OpenGroup open : openGroups) {
       for (int index = 0; index < open.getChargeCount(); index++) {
@@ -123,7 +158,10 @@ public final class CreditTable {
     CreditTable table = new CreditTable();
     table.minEpochDay = in.readInt();
     table.recoveredAtMs = in.readLong();
-    in.readList(CreditCounter::decode).forEach(table::addCounter);
+    for (int count = in.readInt(); count > 0; count--) {
+      table.addCounter(
+          in.readFixedLong(), new Counter(in.readInt(), CreditTransfers.decode(in)), in.readLong());
+    }
     for (int count = in.readInt(); count > 0; count--) {
       long sequence = in.readLong();
       OpenGroup open = groups.findOpenGroup(sequence);

@@ -86,6 +86,13 @@ public final class GroupTable {
       sum += openGroups.guessRow(sequence).prefetchBytes();
       prefetchedSequences[index] = sequence < 0 ? beginSequence++ : sequence;
     }
+    for (int index = start; index < start + count && state.credit.getCounterCount() > 0; index++) {
+      if (entry.getKind(index) == EntryView.Kind.CHARGE_CREDIT) {
+        sum +=
+            state.credit.prefetchCounter(
+                entry.getBuffer(), entry.getOffset(index), entry.getLength(index));
+      }
+    }
     loadedSum = sum;
     listener.prefetchGroups(prefetchedSequences, count);
   }

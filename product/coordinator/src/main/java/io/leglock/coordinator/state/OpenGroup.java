@@ -62,10 +62,13 @@ public final class OpenGroup implements Encodable {
   /** Null until a ballot changes it. */
   private @Nullable Acceptor acceptor;
 
-  /** The counter ID and the amount of each {@link CreditCharge}, which an abort refunds. */
-  private long[] charges = NO_CHARGES;
-
+  // The credit charges, which an abort refunds. The first is in the row's cache lines.
   private int chargeCount;
+  private long firstCounterId;
+  private long firstChargedAmount;
+
+  /** The counter ID and the amount of each further charge. */
+  private long[] laterCharges = NO_CHARGES;
 
   OpenGroup() {}
 
@@ -75,7 +78,7 @@ public final class OpenGroup implements Encodable {
     beginTerm = newBeginTerm;
     decidedAtMs = CommandBatch.NO_TIME;
     acceptor = null;
-    clearCharges();
+    chargeCount = 0;
     setPhase(Phase.BEGUN);
     return this;
   }
@@ -154,27 +157,29 @@ public final class OpenGroup implements Encodable {
   }
 
   void addCharge(long counterId, long amount) {
-    if (2 * chargeCount == charges.length) {
-      charges = Arrays.copyOf(charges, charges.length + 2);
+    if (chargeCount == 0) {
+      firstCounterId = counterId;
+      firstChargedAmount = amount;
+    } else {
+      if (laterCharges.length < 2 * chargeCount) {
+        laterCharges = Arrays.copyOf(laterCharges, 2 * chargeCount);
+      }
+      laterCharges[2 * chargeCount - 2] = counterId;
+      laterCharges[2 * chargeCount - 1] = amount;
     }
-    charges[2 * chargeCount] = counterId;
-    charges[2 * chargeCount++ + 1] = amount;
+    chargeCount++;
   }
 
-  void clearCharges() {
-    chargeCount = 0;
-  }
-
-  int getChargeCount() {
+  public int getChargeCount() {
     return chargeCount;
   }
 
-  long getChargedCounterId(int index) {
-    return charges[2 * index];
+  public long getChargedCounterId(int index) {
+    return index == 0 ? firstCounterId : laterCharges[2 * index - 2];
   }
 
-  long getChargedAmount(int index) {
-    return charges[2 * index + 1];
+  public long getChargedAmount(int index) {
+    return index == 0 ? firstChargedAmount : laterCharges[2 * index - 1];
   }
 
   int getBeginTerm() {

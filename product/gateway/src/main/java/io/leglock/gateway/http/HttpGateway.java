@@ -50,6 +50,7 @@ public final class HttpGateway {
                 .listRoutes());
     routes.addAll(new KillSwitchRoutes(client, node.accessPolicy(), workers).listRoutes());
     routes.addAll(new LimitRoutes(client, node.accessPolicy(), workers).listRoutes());
+    routes.addAll(new CreditRoutes(client, node.accessPolicy(), workers).listRoutes());
     routes.addAll(new MarketRoutes(client, node.accessPolicy(), workers).listRoutes());
     routes.addAll(new FeedRoutes(feedHub, node.accessPolicy(), workers).listRoutes());
     routes.addAll(

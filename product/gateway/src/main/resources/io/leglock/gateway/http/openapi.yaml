@@ -212,6 +212,35 @@ paths:
                   priceCollarPercent: {type: [string, "null"]}
                   maxGroupsPerSecond: {type: [integer, "null"]}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/credit:
+    get:
+      operationId: listCreditUses
+      summary: Read the use of credit limits on one date, by default the UTC day
+      parameters:
+        - $ref: "#/components/parameters/OptionalAccount"
+        - $ref: "#/components/parameters/TradeDate"
+      responses:
+        "200":
+          description: Each limit that covers the account.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [limits]
+                properties:
+                  limits:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, tradeDate, currency, maxNotional, usedNotional]
+                      properties:
+                        name: {type: string}
+                        account: {type: string, description: Absent if the accounts share the limit.}
+                        tradeDate: {type: string, format: date}
+                        currency: {type: string}
+                        maxNotional: {type: string}
+                        usedNotional: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/limits/refusals:
     get:
       operationId: listLimitRefusals

@@ -91,7 +91,7 @@ class MonitoringRoutesTest extends GatewayFixture {
       }
     }
     assertThat(responses)
-        .hasSize(18)
+        .hasSize(19)
         .noneMatch(body -> body.contains("UNKNOWN_PATH") || body.contains("METHOD_NOT_ALLOWED"));
   }
 }

@@ -147,7 +147,11 @@ final class ConfigMerge {
   /** Returns a descendant of every input. */
   ConfigRecord createRecord(Instant time) {
     ClusterConfig policy = selectPolicy();
-    ClusterConfig merged = layout.withTokens(policy.tokens()).withLimits(policy.limits());
+    ClusterConfig merged =
+        layout
+            .withTokens(policy.tokens())
+            .withLimits(policy.limits())
+            .withCreditLimits(policy.creditLimits());
     if (!isFileSuperseded
         && fileConfig.coordinators().size() == merged.coordinators().size()
         && fileConfig.venues().size() == merged.venues().size()) {

@@ -25,7 +25,8 @@ public record AuditSettings(
     List<Split> splits,
     List<Fault> faults,
     boolean hasWitnesses,
-    int maxClockCorrectionMs) {
+    int maxClockCorrectionMs,
+    List<CreditBound> creditBounds) {
 
   public static final int DEFAULT_MAX_RESTART_MS = 10_000;
 
@@ -63,7 +64,8 @@ public record AuditSettings(
         List.of(),
         List.of(),
         true,
-        0);
+        0,
+        List.of());
   }
 
   /** Returns the {@code ttlMs} of a RESERVED event, limited to what {@code venue} may grant. */

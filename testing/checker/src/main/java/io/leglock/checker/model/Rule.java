@@ -32,7 +32,8 @@ public enum Rule {
   STREAM_DUPLICATE(Promise.P2),
   STREAM_WRONG_ACCOUNT(Promise.P2),
   STREAM_WRONG_LEGS(Promise.P2),
-  LATE_DECISION(Promise.P3);
+  LATE_DECISION(Promise.P3),
+  CREDIT_EXCEEDED(Promise.P1);
 
   /** Atomicity, durability, termination, monotonic status and behavior without a quorum. */
   public enum Promise {

@@ -62,7 +62,7 @@ public record PartialResult(
     if (!missingIndexes.isEmpty()) {
       throw new IOException("the results of checkers " + missingIndexes + " are missing");
     }
-    merged.result.requireEvidence();
+    merged.result.finishAudit();
     return merged;
   }
 

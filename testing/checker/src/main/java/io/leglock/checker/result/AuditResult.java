@@ -35,7 +35,8 @@ public record AuditResult(
     Histogram excusedMicros,
     LedgerCoverage coverage,
     FailoverTimes failoverTimes,
-    CommitActivity commitActivity) {
+    CommitActivity commitActivity,
+    CreditTotals creditTotals) {
 
   /**
    * The figures of all groups, or of one split.
@@ -109,13 +110,17 @@ public record AuditResult(
     return gaps;
   }
 
-  /** Throws unless both a history and a ledger contributed, so that missing input cannot pass. */
-  public AuditResult requireEvidence() {
+  /**
+   * Applies the rules that span all groups, once no result remains to be merged. Throws unless both
+   * a history and a ledger contributed, so that missing input cannot pass.
+   */
+  public AuditResult finishAudit() {
     if (getCount(Count.SUBMISSIONS) == 0 || getCount(Count.LEDGER_LINES) == 0) {
       throw new IllegalArgumentException(
           "the input has %d submissions and %d ledger lines: an audit needs at least one of each"
               .formatted(getCount(Count.SUBMISSIONS), getCount(Count.LEDGER_LINES)));
     }
+    creditTotals.listViolations().forEach(violations::addViolation);
     return this;
   }
 
@@ -139,6 +144,7 @@ public record AuditResult(
     coverage.merge(fork.coverage);
     failoverTimes.merge(fork.failoverTimes);
     commitActivity.merge(fork.commitActivity);
+    creditTotals.merge(fork.creditTotals);
   }
 
   /** Adds the result of another audit with equal settings. */
@@ -167,6 +173,7 @@ public record AuditResult(
         new Histogram(3),
         new LedgerCoverage(new HashMap<>()),
         FailoverTimes.createEmpty(settings),
-        CommitActivity.createEmpty());
+        CommitActivity.createEmpty(),
+        CreditTotals.createEmpty());
   }
 }

@@ -35,6 +35,13 @@ public record Violations(
         });
   }
 
+  void addViolation(Violation violation) {
+    countsByPromise.merge(violation.rule().getPromise(), 1L, Long::sum);
+    if (countsByRule.merge(violation.rule(), 1L, Long::sum) <= MAX_EXAMPLES_PER_RULE) {
+      examples.add(violation);
+    }
+  }
+
   void merge(Violations other) {
     Tally.mergeCounts(countsByPromise, other.countsByPromise);
     Tally.mergeCounts(countsByRule, other.countsByRule);

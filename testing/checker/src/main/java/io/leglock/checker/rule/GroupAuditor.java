@@ -21,6 +21,7 @@ public final class GroupAuditor {
   private final QuorumRules quorum;
   private final StartedGroupRules startedGroups;
   private final CoverageRecorder coverage;
+  private final CreditRecorder credit;
   private final StatisticsRecorder statistics;
 
   public GroupAuditor(AuditSettings settings) {
@@ -34,6 +35,7 @@ public final class GroupAuditor {
     FaultPeriods faults = new FaultPeriods(settings);
     startedGroups = new StartedGroupRules(settings, deadlines, faults);
     coverage = new CoverageRecorder(faults);
+    credit = new CreditRecorder(settings.creditBounds());
     statistics = new StatisticsRecorder(settings);
   }
 
@@ -65,6 +67,7 @@ public final class GroupAuditor {
       result.violations().addGroup(records, findings.getDetails());
     }
     coverage.recordGroup(records, shard, legs, locks, result.coverage());
+    credit.recordGroup(records, result.creditTotals());
     statistics.recordGroup(group, shard, locks, result);
   }
 

@@ -3,12 +3,15 @@ package io.leglock.harness.audit;
 import io.leglock.checker.Checker;
 import io.leglock.checker.input.InputFiles;
 import io.leglock.checker.model.AuditSettings;
+import io.leglock.checker.model.CreditBound;
 import io.leglock.checker.model.TtlGrants;
 import io.leglock.checker.partition.AuditInput;
 import io.leglock.checker.partition.Resources;
 import io.leglock.checker.result.AuditResult;
 import io.leglock.participant.ledger.StoredLedger;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.credit.CreditLimit;
+import io.leglock.protocol.feed.AccountSet;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterConfig;
@@ -19,11 +22,64 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Feeds the ledgers on the venues' disks to the checker, without an export in between. */
 public final class ClusterAudit {
+  /**
+   * A changed credit limit applies once its command returns, which is assumed to take no longer.
+   */
+  private static final long CREDIT_CHANGE_MICROS = TimeUnit.SECONDS.toMicros(30);
+
   private ClusterAudit() {}
+
+  /** Ledgers have no currency, so this omits limits that share an account with another currency. */
+  public static List<CreditBound> listCreditBounds(
+      ClusterConfig config, Supplier<Markets> marketsReader) {
+    if (config.creditLimits().isEmpty()) {
+      return List.of();
+    }
+    Markets markets = marketsReader.get();
+    List<CreditLimit> limits = config.toAccessPolicy(markets).creditLimits();
+    return limits.stream()
+        .filter(limit -> limit.accounts().countAccounts() > 0)
+        .filter(
+            limit ->
+                limits.stream()
+                    .allMatch(
+                        other ->
+                            other.currency().equals(limit.currency())
+                                || other.accounts().intersect(limit.accounts()).countAccounts()
+                                    == 0))
+        .map(limit -> toCreditBound(limit, markets))
+        .toList();
+  }
+
+  /** The time 0 stands for the cluster's first config. */
+  private static long computeEffectMicros(long changedAtMs) {
+    return changedAtMs == 0 ? 0 : changedAtMs * 1_000 + CREDIT_CHANGE_MICROS;
+  }
+
+  private static CreditBound toCreditBound(CreditLimit limit, Markets markets) {
+    SortedSet<String> accountNames = new TreeSet<>();
+    if (!limit.accounts().equals(AccountSet.ALL)) {
+      for (int account : limit.accounts().listAccounts()) {
+        accountNames.add(markets.formatAccount(account).toUpperCase(Locale.ROOT));
+      }
+    }
+    return new CreditBound(
+        limit.name(),
+        accountNames,
+        limit.perAccount(),
+        CreditLimit.toNotional(limit.maxAmount()),
+        computeEffectMicros(limit.sinceMs()),
+        computeEffectMicros(limit.loweredAtMs()));
+  }
 
   public static TtlGrants readTtlGrants(ClusterConfig config, int maxTemporaryTtlMs) {
     Map<Integer, Integer> ttlsMsByVenue = new HashMap<>();

@@ -105,6 +105,7 @@ public final class Report {
     appendFields(
         text, "clients", json, "clientCount", "clientConnectMs", "gatewayCpuMicrosPerGroup");
     appendAllFields(text, "stream ms", json.path("streamDelayMs"));
+    appendAllFields(text, "credit", json.path("credit"));
     appendAllFields(text, "aborts", json.path("abortsByReason"));
     appendAllFields(text, "refusals", json.path("refusalsByCode"));
     appendFields(text, "venues", json, "maxLockMs", "throttleRejects", "duplicateReservations");

@@ -133,6 +133,11 @@ final class ReportJson {
   private void putLocks(ObjectNode json) {
     json.put("maxLockMs", result.lockMicros().getMaxValue() / 1e3)
         .put("excusedLocks", result.getCount(Count.EXCUSED_LOCKS));
+    if (!settings.creditBounds().isEmpty()) {
+      json.putObject("credit")
+          .put("auditedTotals", result.creditTotals().totalsByName().size())
+          .put("maxUtilization", result.creditTotals().computeMaxUtilization());
+    }
     long overrunCount = result.overrunMicros().getTotalCount();
     ObjectNode locks =
         json.putObject("locks")

@@ -107,7 +107,8 @@ final class RunAudit {
         ReportSplits.listSplits(scenario, faults),
         faults,
         config.toCatalog().venueCount() > 1,
-        (int) Math.ceil(offsetMicros / 1e3));
+        (int) Math.ceil(offsetMicros / 1e3),
+        ClusterAudit.listCreditBounds(config, scenario::createMarkets));
   }
 
   /** Returns the result of all groups on the first host, and an empty one on the others. */
@@ -168,7 +169,7 @@ final class RunAudit {
           .group()
           .collectValues("audit results", part.get().orElse(null), AuditResult.class)
           .forEach(merged::merge);
-      return hosts.index() == 0 ? merged.requireEvidence() : merged;
+      return hosts.index() == 0 ? merged.finishAudit() : merged;
     } catch (ExecutionException e) {
       throw new IOException("the audit failed: " + e.getCause(), e);
     }

@@ -195,6 +195,7 @@ public final class ScenarioRunner {
     if (scenario.markets() != null) {
       spec.setMarkets(scenario.createMarkets());
     }
+    Optional.ofNullable(size.creditLimit()).ifPresent(spec::setCreditLimit);
     Optional.ofNullable(size.laneCount()).ifPresent(spec::setLaneCount);
     Optional.ofNullable(size.shardCount()).ifPresent(spec::setShardCount);
     return spec;

@@ -3,6 +3,7 @@ package io.leglock.harness.scenario;
 import static io.leglock.protocol.validation.FieldChecks.requireRange;
 import static io.leglock.runtime.config.ClusterConfig.MAX_PROCESS_COUNT;
 
+import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /** The processes of a scenario. The launcher chooses a count that is absent. */
@@ -16,6 +17,7 @@ public record ClusterSize(
     @Nullable Integer laneCount,
     @Nullable Integer shardCount,
     int lockTtlMs,
+    @Nullable BigDecimal creditLimit,
     boolean tls) {
   public ClusterSize {
     requireRange("venueCount", venueCount, 2, MAX_PROCESS_COUNT);

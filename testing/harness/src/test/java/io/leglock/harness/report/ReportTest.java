@@ -133,7 +133,8 @@ class ReportTest {
                 Split.ofVenue("avoids", 1, false)),
             faults,
             true,
-            0);
+            0,
+            List.of());
     AuditResult result =
         Checker.audit(
             List.of(

@@ -301,7 +301,11 @@ public final class Cluster {
 
   AccessPolicy getPolicy() {
     return new AccessPolicy(
-        policy.grantsByTokenHash(), policy.limits(), policy.markets(), schedules);
+        policy.grantsByTokenHash(),
+        policy.limits(),
+        policy.markets(),
+        schedules,
+        ClusterShape.CREDIT_LIMITS);
   }
 
   ClientProcess getAdminClient() {

@@ -8,8 +8,12 @@ import io.leglock.protocol.access.Role;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.credit.CreditLimit;
+import io.leglock.protocol.feed.AccountSet;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.simulation.runtime.SeededRandom;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +35,29 @@ public record ClusterShape(
     int indexBatchKeyCount,
     long idHashMask) {
   static final int SYMBOL_COUNT = 2;
-  static final int ACCOUNT_COUNT = 4;
+  static final int ACCOUNT_COUNT = 5;
+
+  /** The only account with a credit limit. The others precede it. */
+  public static final int LIMITED_ACCOUNT = 4;
+
+  public static final long CREDIT_LIMIT_USD = 300_000;
+
+  /** The wall-clock time at which a process's monotonic clock, of up to 12 days, is 0. */
+  static final Instant CLOCK_ORIGIN = Instant.parse("2026-01-01T00:00:00Z");
+
+  /** Most clocks are close enough to this date. */
+  public static final LocalDate LIMITED_DATE = LocalDate.of(2026, 1, 5);
+
+  static final List<CreditLimit> CREDIT_LIMITS =
+      List.of(
+          new CreditLimit(
+              "limit",
+              AccountSet.ofAccount(LIMITED_ACCOUNT),
+              false,
+              "USD",
+              CREDIT_LIMIT_USD * 10_000,
+              0,
+              0));
 
   /** Gateway 0 stands for those that the nodes embed, and is the seed. */
   static final int GATEWAY_COUNT = 3;

@@ -230,7 +230,9 @@ public final class CoordinatorProcess extends NodeProcess
             () ->
                 cluster
                     .getLeaseInvariants()
-                    .recordClockReading(getClock().getNowNs() / Scheduler.MILLISECOND_NS),
+                    .recordClockReading(
+                        ClusterShape.CLOCK_ORIGIN.toEpochMilli()
+                            + getClock().getNowNs() / Scheduler.MILLISECOND_NS),
             getClock().getNowNs());
     lanes.add(lane);
     return new EventLoop(

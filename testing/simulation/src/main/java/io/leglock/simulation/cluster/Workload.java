@@ -28,6 +28,7 @@ public final class Workload {
   private final List<Group> groups = new ArrayList<>();
   private final TradeDateOperator tradeDates;
   private int nextGroupNumber;
+  private boolean usesLimitedAccount;
 
   public Workload(Cluster cluster) {
     this.cluster = cluster;
@@ -90,8 +91,18 @@ public final class Workload {
     }
   }
 
+  /** Makes {@link #submitNewGroup} use the account that has a credit limit. */
+  public void useLimitedAccount() {
+    usesLimitedAccount = true;
+  }
+
   public void submitNewGroup() {
-    Group group = new Group(createId(), drawLegs());
+    GroupId id =
+        usesLimitedAccount
+            ? new GroupId(ClusterShape.LIMITED_ACCOUNT, "group-" + nextGroupNumber++)
+                .withTradeDate(ClusterShape.LIMITED_DATE)
+            : createId();
+    Group group = new Group(id, drawLegs());
     groups.add(group);
     submitGroup(group);
   }
@@ -175,7 +186,7 @@ public final class Workload {
   }
 
   private GroupId createId() {
-    return new GroupId(random.nextInt(ClusterShape.ACCOUNT_COUNT), "group-" + nextGroupNumber++)
+    return new GroupId(random.nextInt(ClusterShape.LIMITED_ACCOUNT), "group-" + nextGroupNumber++)
         .withTradeDate(tradeDates.drawOpenDate());
   }
 

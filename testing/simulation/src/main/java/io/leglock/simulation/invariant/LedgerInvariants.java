@@ -6,6 +6,7 @@ import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
+import io.leglock.simulation.cluster.ClusterShape;
 import io.leglock.simulation.runtime.Violation.Invariant;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -23,6 +24,8 @@ public final class LedgerInvariants {
 
   /** The lowest sequence number that the venue's current process has voted on. */
   private final Map<VenueShard, Long> lowestVotedSequences = new HashMap<>();
+
+  private long limitedCents;
 
   public LedgerInvariants(History history, LeaseInvariants leases) {
     this.history = history;
@@ -70,7 +73,9 @@ public final class LedgerInvariants {
             Invariant.FILLS,
             group,
             "executed with other fills than were locked");
-        group.executingVenues.add(venue);
+        if (group.executingVenues.add(venue)) {
+          checkCredit(group, event.fills());
+        }
       }
       case REJECTED, RELEASED, EXPIRED -> group.abortingVenues.add(venue);
       case IN_DOUBT -> {}
@@ -82,6 +87,18 @@ public final class LedgerInvariants {
               "a lock was discarded although its trade date is not dropped");
     }
     history.checkAtomicity(group);
+  }
+
+  private void checkCredit(GroupHistory group, List<Fill> fills) {
+    if (group.group.id().account() == ClusterShape.LIMITED_ACCOUNT
+        && ClusterShape.LIMITED_DATE.equals(group.group.id().tradeDate())) {
+      limitedCents += fills.stream().mapToLong(fill -> fill.quantity() * fill.priceTicks()).sum();
+      history.checkGroup(
+          limitedCents <= ClusterShape.CREDIT_LIMIT_USD * 100,
+          Invariant.CREDIT,
+          group,
+          "the executed notional exceeds the credit limit");
+    }
   }
 
   public void onVenueStopped(int venue) {

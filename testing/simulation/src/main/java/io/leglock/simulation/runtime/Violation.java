@@ -10,6 +10,7 @@ public final class Violation extends RuntimeException {
     DURABILITY,
     DURABLE_THEN_SEND,
     LEASE,
+    CREDIT,
     SINGLE_LEADER,
     MONOTONIC_STATUS,
     REFUSAL,

@@ -112,7 +112,10 @@ final class AuditOptions {
         listSplits(config),
         faults,
         config == null || config.toCatalog().venueCount() > 1,
-        /* maxClockCorrectionMs= */ 0);
+        /* maxClockCorrectionMs= */ 0,
+        cluster == null
+            ? List.of()
+            : ClusterAudit.listCreditBounds(cluster.readConfig(), cluster::readMarkets));
   }
 
   Resources getResources() {

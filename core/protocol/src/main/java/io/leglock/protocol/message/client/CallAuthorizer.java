@@ -17,6 +17,8 @@ public final class CallAuthorizer {
       return grant.findDenial(Permission.HALT, halt.halt().account(), markets);
     } else if (request instanceof RefusalQuery query && query.account() != Grant.ALL_ACCOUNTS) {
       return grant.findDenial(Permission.READ, query.account(), markets);
+    } else if (request instanceof CreditQuery query) {
+      return grant.findDenial(Permission.READ, query.account(), markets);
     } else if (request instanceof FeedTailQuery
         || request instanceof VenueStateQuery
         || request instanceof PositionQuery
