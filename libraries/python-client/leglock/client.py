@@ -11,13 +11,16 @@ from os import PathLike
 from urllib.parse import urlencode
 
 from leglock.gateways import Gateway, Gateways, NotSentError
-from leglock.model import Batch, Group, Problem, RequestError, Result, Status
+from leglock.markets import Instrument, Limits, Venue
+from leglock.model import Batch, Group, Json, Problem, RequestError, Result, Status
 
 FIRST_CURSOR = ""
 LATEST_CURSOR = "latest"
 
 # How long a gateway may take to answer, beyond the start timeout, before the next one is asked.
 ANSWER_TIMEOUT_SECONDS = 2
+# A gateway waits up to 2 s for the shards before it lists the venues.
+VENUE_ANSWER_TIMEOUT_SECONDS = 2 + ANSWER_TIMEOUT_SECONDS
 MIN_BACKOFF_SECONDS = 0.02
 MAX_BACKOFF_SECONDS = 1
 MAX_START_TIMEOUT_SECONDS = 60
@@ -96,19 +99,29 @@ class Client:
                    timeout_seconds: float = 15) -> Result:
         """Returns the outcome, PENDING or NOT_FOUND, which is not final. Raises RequestError for any other answer."""
         path = "/v1/groups?" + format_query(account=account, id=group_id, tradeDate=trade_date)
-        deadline = time.monotonic() + timeout_seconds
-        attempt_count = 0
-        while True:
-            gateway = self._gateways.current
-            try:
-                return Result.from_json(gateway.send_request(path, None, ANSWER_TIMEOUT_SECONDS))
-            except RequestError as error:
-                if error.problem.code == "NOT_FOUND":
-                    return Result(Status.NOT_FOUND, problem=error.problem)
-                attempt_count += 1
-                if not (error.problem.is_transient
-                        and self._wait_for_retry(gateway, error.problem, attempt_count, deadline)):
-                    raise
+        try:
+            return Result.from_json(self._read_json(path, timeout_seconds))
+        except RequestError as error:
+            if error.problem.code == "NOT_FOUND":
+                return Result(Status.NOT_FOUND, problem=error.problem)
+            raise
+
+    def list_venues(self, timeout_seconds: float = 15) -> list[Venue]:
+        document = self._read_json("/v1/venues", timeout_seconds, VENUE_ANSWER_TIMEOUT_SECONDS)
+        return [Venue.from_json(venue) for venue in document["venues"]]
+
+    def list_instruments(self, venue: str, timeout_seconds: float = 15) -> list[Instrument]:
+        """Returns the instruments of `venue` that are not retired. `timeout_seconds` applies to each page."""
+        instruments: list[Instrument] = []
+        cursor = FIRST_CURSOR
+        while cursor is not None:
+            page = self._read_json("/v1/instruments?" + format_query(venue=venue, cursor=cursor), timeout_seconds)
+            instruments += map(Instrument.from_json, page["instruments"])
+            cursor = page["cursor"]
+        return instruments
+
+    def get_limits(self, account: str, timeout_seconds: float = 15) -> Limits:
+        return Limits.from_json(self._read_json("/v1/limits?" + format_query(account=account), timeout_seconds))
 
     def follow_outcomes(self, cursor: str, account: str | None = None) -> Iterator[Batch]:
         """Yields each outcome after `cursor` exactly once, and an empty batch about once a second.
@@ -129,6 +142,21 @@ class Client:
                 failure_count += 1
                 self._gateways.skip_gateway(gateway)
                 self._wait_for_retry(gateway, error.problem, failure_count, math.inf)
+
+    def _read_json(self, path: str, timeout_seconds: float,
+                   answer_timeout_seconds: float = ANSWER_TIMEOUT_SECONDS) -> Json:
+        """Repeats a GET after each transient failure, until `timeout_seconds` have passed."""
+        deadline = time.monotonic() + timeout_seconds
+        attempt_count = 0
+        while True:
+            gateway = self._gateways.current
+            try:
+                return gateway.send_request(path, None, answer_timeout_seconds)
+            except RequestError as error:
+                attempt_count += 1
+                if not (error.problem.is_transient
+                        and self._wait_for_retry(gateway, error.problem, attempt_count, deadline)):
+                    raise
 
     @staticmethod
     def _read_batches(gateway: Gateway, cursor: str, account: str | None) -> Iterator[Batch]:

@@ -9,7 +9,7 @@ from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import islice
 
-from leglock import LATEST_CURSOR, Client, Group, Leg, RequestError, Side, Status
+from leglock import LATEST_CURSOR, Client, Group, Leg, RequestError, Side, Status, VenueState
 
 GROUP = Group("A0007", "basket-1", [Leg("V00", "S0001", Side.BUY, 10, Decimal("1E-8")),
                                     Leg("V01", "S0002", Side.SELL, 10, "99.75")])
@@ -26,6 +26,10 @@ def format_problem(status, code):
 
 def create_problem(status, code):
     return status, "application/problem+json", format_problem(status, code)
+
+
+def create_answer(document):
+    return 200, "application/json", json.dumps(document)
 
 
 def format_batch(cursor):
@@ -64,6 +68,32 @@ class ClientTest(unittest.TestCase):
         unused_socket.bind(("127.0.0.1", 0))
         self.addCleanup(unused_socket.close)
         return f"http://127.0.0.1:{unused_socket.getsockname()[1]}"
+
+    def test_reads_every_page_of_instruments_through_a_refusal(self):
+        instrument = {"symbol": "BTC", "status": "ACTIVE", "currency": "USD", "tickSize": "0.01", "lotSize": "0.00000001",
+                      "multiplier": "1", "referencePrice": "60000.00", "securityType": "FXSPOT"}
+        url = self.start_gateway(create_answer({"instruments": [], "cursor": "1000"}), create_problem(429, "RATE_LIMITED"),
+                                 create_answer({"instruments": [instrument], "cursor": None}))
+
+        [result] = Client([url], "token").list_instruments("V00", 60)
+
+        self.assertEqual((result.lot_size, result.price_collar, result.attributes),
+                         (Decimal("1E-8"), None, {"securityType": "FXSPOT"}))
+        self.assertEqual(self.requests, ["/v1/instruments?venue=V00"] + 2 * ["/v1/instruments?venue=V00&cursor=1000"])
+
+    def test_reads_venues_and_limits(self):
+        client = Client([self.start_gateway(
+            create_answer({"venues": [{"name": "CME", "state": "CLOSED", "opensAt": "2027-01-11T14:30:00Z"}]}),
+            create_answer({"account": "A0007", "status": "ACTIVE", "maxQuantity": None, "maxNotional": {"USD": "0.5"},
+                           "priceCollarPercent": "5", "maxGroupsPerSecond": None}),
+            create_problem(403, "FORBIDDEN"))], "token")
+
+        [venue] = client.list_venues(60)
+        limits = client.get_limits("A0007", 60)
+
+        self.assertEqual((venue.state, venue.opens_at.isoformat()), (VenueState.CLOSED, "2027-01-11T14:30:00+00:00"))
+        self.assertEqual((limits.max_quantity, limits.max_notional), (None, {"USD": Decimal("0.5")}))
+        self.assertRaisesRegex(RequestError, "FORBIDDEN", client.get_limits, "A0008")
 
     def test_retries_the_same_group_with_exact_numbers(self):
         url = self.start_gateway(create_problem(429, "OVERLOADED"), DISCONNECT, create_problem(504, "UNKNOWN"), COMMITTED)
