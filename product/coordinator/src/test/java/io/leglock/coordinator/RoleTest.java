@@ -166,6 +166,16 @@ class RoleTest {
   }
 
   @Test
+  void riskAdoptsAHaltIdThatATraderRaisedAtAnotherShard() {
+    long haltId = script.unixTimeMs * 1_024 + 2;
+    assertError(sendHaltRequest("trader", Action.ON_WITH_ID, OWN_ACCOUNT, haltId), ErrorCode.INVALID, "haltId");
+
+    sendHaltRequest("risk", Action.ON_WITH_ID, OWN_ACCOUNT, haltId);
+
+    assertThat(readHalts("risk").halts()).containsExactly(new Halt(OWN_ACCOUNT, haltId));
+  }
+
+  @Test
   void traderReadsOnlyItsOwnHaltsAndTheGlobalOne() {
     List.of(-1, OWN_ACCOUNT, OTHER_ACCOUNT).forEach(account -> haltAccount("risk", account));
 

@@ -28,8 +28,11 @@ final class KillSwitches {
   /** An ID that is further ahead is no shard's, and would make later IDs overflow. */
   private static final long MAX_HALT_ID_GAP = 1L << 20;
 
-  /** Above every ID that a recovery derives from the time, and far below an overflow. */
-  private static final long MAX_UNCHECKED_HALT_ID = 1L << 50;
+  /**
+   * A trader's halt ID is at most the Unix time in ms times this. That is above each ID that a
+   * recovery assigns, and grows faster than a trader's requests can raise the IDs.
+   */
+  private static final long TRADER_HALT_IDS_PER_MS = 1_024;
 
   /** No client sets this bit of a call ID, so a trader's call is never taken for another role's. */
   private static final long TRADER_CALL_BIT = 1L << 61;
@@ -163,11 +166,9 @@ final class KillSwitches {
           grant.describeRole("lift a halt that the role " + active.owner().formatName() + " set"));
     }
     long haltId = request.halt().haltId();
-    long maxHaltId = Math.max(MAX_UNCHECKED_HALT_ID, lastHaltId + MAX_HALT_ID_GAP);
-    return action != HaltRequest.Action.ON
-            && !action.isRead()
-            && !grant.admin()
-            && haltId > maxHaltId
+    long maxHaltId =
+        Math.max(lane.getUnixTimeMs() * TRADER_HALT_IDS_PER_MS, lastHaltId + lane.getTopology().shards().size());
+    return grant.role() == Role.TRADER && action != HaltRequest.Action.ON && !action.isRead() && haltId > maxHaltId
         ? new Refusal(ErrorCode.INVALID, "haltId " + haltId + " is outside 0 to " + maxHaltId)
         : null;
   }

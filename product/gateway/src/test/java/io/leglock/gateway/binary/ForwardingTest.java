@@ -1,5 +1,8 @@
 package io.leglock.gateway.binary;
 
+import io.leglock.protocol.access.AccountRange;
+import io.leglock.protocol.access.Role;
+import io.leglock.protocol.access.Grant;
 import static io.leglock.gateway.binary.TierFixture.ABORT;
 import static io.leglock.gateway.binary.TierFixture.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -106,6 +109,26 @@ class ForwardingTest {
 
     assertThat(result.errorCode()).isEqualTo(ErrorCode.HALTED);
     assertThat(result.lookedUp()).isTrue();
+  }
+
+  @Test
+  void rejectsAReadersChangesWithoutAskingALane() {
+    Grant reader = new Grant("desk", List.of(AccountRange.ALL), Role.READER);
+    fixture.updateConfiguration(new AccessPolicy(Map.of(AccessPolicy.hashToken("trader"), reader), List.of()), 1, 2);
+    fixture.advanceTime(1_000);
+    List<Message> replies = recordReplies();
+
+    client.send(client.getGateway().address, new Submit(1, GROUP, Long.MAX_VALUE, false, new Submitter("", 0)));
+    client.send(client.getGateway().address, new HaltRequest(2, 0, HaltRequest.Action.ON, new Halt(1, 0), 0, ""));
+    fixture.advanceTime(10);
+
+    assertThat(replies)
+        .filteredOn(Rejection.class::isInstance)
+        .extracting(reply -> ((Rejection) reply).detail())
+        .containsExactly(
+            "token \"desk\" has the role reader, which may not trade",
+            "token \"desk\" has the role reader, which may not change a kill switch");
+    assertThat(fixture.arrivals).isEmpty();
   }
 
   @Test

@@ -1,5 +1,10 @@
 package io.leglock.gateway.http;
 
+import java.util.Map;
+import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.access.AccountRange;
+import io.leglock.protocol.access.Role;
+import io.leglock.protocol.access.Grant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -95,6 +100,17 @@ class TradingRoutesTest extends GatewayFixture {
     assertProblem(submitGroup("wrong", "A0007", "id"), 401, "unknown");
     assertProblem(submitGroup(TRADER, "A0008", "id"), 403, "A0008");
     assertThat(coordinator.groups).isEmpty();
+  }
+
+  @Test
+  void gatewayForbidsAReaderToTradeAndToHalt() throws IOException {
+    Grant reader = new Grant("reader", List.of(AccountRange.ALL), Role.READER);
+    policy = new AccessPolicy(Map.of(AccessPolicy.hashToken(TRADER), reader), List.of());
+
+    assertProblem(submitGroup(TRADER, "A0007", "id"), 403, "may not trade");
+    assertProblem(sendRequest("PUT", "/v1/kill-switch?account=A0007", TRADER, ""), 403, "the role reader");
+    assertThat(coordinator.groups).isEmpty();
+    assertThat(coordinator.haltRequests).isEmpty();
   }
 
   @ParameterizedTest
