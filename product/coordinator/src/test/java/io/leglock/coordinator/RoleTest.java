@@ -168,7 +168,10 @@ class RoleTest {
   @Test
   void riskAdoptsAHaltIdThatATraderRaisedAtAnotherShard() {
     long haltId = script.unixTimeMs * 1_024 + 2;
-    assertError(sendHaltRequest("trader", Action.ON_WITH_ID, OWN_ACCOUNT, haltId), ErrorCode.INVALID, "haltId");
+    assertError(
+        sendHaltRequest("trader", Action.ON_WITH_ID, OWN_ACCOUNT, haltId),
+        ErrorCode.INVALID,
+        "haltId");
 
     sendHaltRequest("risk", Action.ON_WITH_ID, OWN_ACCOUNT, haltId);
 

@@ -138,7 +138,7 @@ class KillSwitchEndToEndTest {
         .containsPattern(
             "\\[\\{\"account\":null,\"halted\":true,\"haltId\":"
                 + haltId
-                + ",\"author\":\"admin\",\"changedAt\":\"[^\"]+Z\"}]");
+                + ",\"role\":\"admin\",\"author\":\"admin\",\"changedAt\":\"[^\"]+Z\"}]");
     assertThat(exchangeText(formatDelete(haltId) + formatRequest("GET", PATH, "")))
         .contains("{\"halts\":[]}");
   }

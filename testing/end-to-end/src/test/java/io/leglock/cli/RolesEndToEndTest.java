@@ -129,8 +129,10 @@ class RolesEndToEndTest {
         .isEqualTo("0.00000001");
     assertForbidden(sendRequest("trader", "GET", "/v1/limits?account=A0010"), "A0010");
     // A gateway's repeated attempt gets an abort instead of the refusal, and the same record.
-    cluster.sendUntilAnswered("G0", tokenByRole.get("trader"), "/v1/groups", formatGroup("own", "A0009"));
-    cluster.sendUntilAnswered("G0", tokenByRole.get("admin"), "/v1/groups", formatGroup("other", "A0010"));
+    cluster.sendUntilAnswered(
+        "G0", tokenByRole.get("trader"), "/v1/groups", formatGroup("own", "A0009"));
+    cluster.sendUntilAnswered(
+        "G0", tokenByRole.get("admin"), "/v1/groups", formatGroup("other", "A0010"));
     waitForValues("risk", "/v1/limits/refusals", "id", Set.of("own", "other"));
 
     cluster.killProcesses("C0");

@@ -65,7 +65,8 @@ public record Grant(String name, List<AccountRange> accounts, Role role) {
     } else if (permission == Permission.HALT && role != Role.TRADER && role != Role.RISK) {
       return describeRole("change a kill switch");
     } else if (permission == Permission.HALT && role == Role.TRADER && account == ALL_ACCOUNTS) {
-      return describeRole("change the kill switch for all accounts: name an account");
+      return describeRole(
+          "change the kill switch for all accounts: name an account, or use a risk or admin token");
     }
     return "token \"%s\" does not cover %s"
         .formatted(

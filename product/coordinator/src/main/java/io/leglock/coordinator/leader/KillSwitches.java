@@ -167,8 +167,13 @@ final class KillSwitches {
     }
     long haltId = request.halt().haltId();
     long maxHaltId =
-        Math.max(lane.getUnixTimeMs() * TRADER_HALT_IDS_PER_MS, lastHaltId + lane.getTopology().shards().size());
-    return grant.role() == Role.TRADER && action != HaltRequest.Action.ON && !action.isRead() && haltId > maxHaltId
+        Math.max(
+            lane.getUnixTimeMs() * TRADER_HALT_IDS_PER_MS,
+            lastHaltId + lane.getTopology().shards().size());
+    return grant.role() == Role.TRADER
+            && action != HaltRequest.Action.ON
+            && !action.isRead()
+            && haltId > maxHaltId
         ? new Refusal(ErrorCode.INVALID, "haltId " + haltId + " is outside 0 to " + maxHaltId)
         : null;
   }

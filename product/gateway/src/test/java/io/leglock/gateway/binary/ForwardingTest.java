@@ -1,8 +1,5 @@
 package io.leglock.gateway.binary;
 
-import io.leglock.protocol.access.AccountRange;
-import io.leglock.protocol.access.Role;
-import io.leglock.protocol.access.Grant;
 import static io.leglock.gateway.binary.TierFixture.ABORT;
 import static io.leglock.gateway.binary.TierFixture.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +11,9 @@ import io.leglock.gateway.binary.TierFixture.Arrival;
 import io.leglock.gateway.binary.TierFixture.Client;
 import io.leglock.gateway.binary.TierFixture.Peer;
 import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.access.AccountRange;
+import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.access.Role;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.Group;
@@ -114,12 +114,17 @@ class ForwardingTest {
   @Test
   void rejectsAReadersChangesWithoutAskingALane() {
     Grant reader = new Grant("desk", List.of(AccountRange.ALL), Role.READER);
-    fixture.updateConfiguration(new AccessPolicy(Map.of(AccessPolicy.hashToken("trader"), reader), List.of()), 1, 2);
+    fixture.updateConfiguration(
+        new AccessPolicy(Map.of(AccessPolicy.hashToken("trader"), reader), List.of()), 1, 2);
     fixture.advanceTime(1_000);
     List<Message> replies = recordReplies();
 
-    client.send(client.getGateway().address, new Submit(1, GROUP, Long.MAX_VALUE, false, new Submitter("", 0)));
-    client.send(client.getGateway().address, new HaltRequest(2, 0, HaltRequest.Action.ON, new Halt(1, 0), 0, ""));
+    client.send(
+        client.getGateway().address,
+        new Submit(1, GROUP, Long.MAX_VALUE, false, new Submitter("", 0)));
+    client.send(
+        client.getGateway().address,
+        new HaltRequest(2, 0, HaltRequest.Action.ON, new Halt(1, 0), 0, ""));
     fixture.advanceTime(10);
 
     assertThat(replies)

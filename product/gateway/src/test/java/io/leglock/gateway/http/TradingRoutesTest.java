@@ -1,15 +1,14 @@
 package io.leglock.gateway.http;
 
-import java.util.Map;
-import io.leglock.protocol.access.AccessPolicy;
-import io.leglock.protocol.access.AccountRange;
-import io.leglock.protocol.access.Role;
-import io.leglock.protocol.access.Grant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leglock.client.FakeCoordinator;
+import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.access.AccountRange;
+import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.access.Role;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
@@ -21,6 +20,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.http.HttpResponse;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,7 +108,8 @@ class TradingRoutesTest extends GatewayFixture {
     policy = new AccessPolicy(Map.of(AccessPolicy.hashToken(TRADER), reader), List.of());
 
     assertProblem(submitGroup(TRADER, "A0007", "id"), 403, "may not trade");
-    assertProblem(sendRequest("PUT", "/v1/kill-switch?account=A0007", TRADER, ""), 403, "the role reader");
+    assertProblem(
+        sendRequest("PUT", "/v1/kill-switch?account=A0007", TRADER, ""), 403, "the role reader");
     assertThat(coordinator.groups).isEmpty();
     assertThat(coordinator.haltRequests).isEmpty();
   }
