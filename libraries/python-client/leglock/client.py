@@ -11,7 +11,7 @@ from os import PathLike
 from urllib.parse import urlencode
 
 from leglock.gateways import Gateway, Gateways, NotSentError
-from leglock.markets import Instrument, Limits, Venue
+from leglock.markets import CreditUse, Instrument, Limits, Venue
 from leglock.model import Batch, Group, Json, Problem, RequestError, Result, Status
 
 FIRST_CURSOR = ""
@@ -122,6 +122,12 @@ class Client:
 
     def get_limits(self, account: str, timeout_seconds: float = 15) -> Limits:
         return Limits.from_json(self._read_json("/v1/limits?" + format_query(account=account), timeout_seconds))
+
+    def list_credit_uses(self, account: str, trade_date: date | None = None,
+                         timeout_seconds: float = 15) -> list[CreditUse]:
+        """Returns the use of each credit limit of `account` on `trade_date`, by default the UTC day."""
+        document = self._read_json("/v1/credit?" + format_query(account=account, tradeDate=trade_date), timeout_seconds)
+        return [CreditUse.from_json(use) for use in document["limits"]]
 
     def follow_outcomes(self, cursor: str, account: str | None = None) -> Iterator[Batch]:
         """Yields each outcome after `cursor` exactly once, and an empty batch about once a second.

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
-from datetime import datetime
+from datetime import date, datetime
 from decimal import Decimal
 from enum import Enum
 
@@ -82,3 +82,20 @@ class Limits:
             document["account"], TradingStatus(document["status"]), parse_optional_decimal(document["maxQuantity"]),
             None if notionals is None else {currency: Decimal(amount) for currency, amount in notionals.items()},
             parse_optional_decimal(document["priceCollarPercent"]), document["maxGroupsPerSecond"])
+
+
+@dataclass(frozen=True)
+class CreditUse:
+    """`account` is None for a limit that a set of accounts shares."""
+
+    name: str
+    account: str | None
+    trade_date: date
+    currency: str
+    max_notional: Decimal
+    used_notional: Decimal
+
+    @staticmethod
+    def from_json(document: Json) -> "CreditUse":
+        return CreditUse(document["name"], document.get("account"), date.fromisoformat(document["tradeDate"]),
+                         document["currency"], Decimal(document["maxNotional"]), Decimal(document["usedNotional"]))

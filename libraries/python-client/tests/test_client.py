@@ -5,6 +5,7 @@ import socket
 import threading
 import unittest
 from dataclasses import replace
+from datetime import date
 from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import islice
@@ -94,6 +95,15 @@ class ClientTest(unittest.TestCase):
         self.assertEqual((venue.state, venue.opens_at.isoformat()), (VenueState.CLOSED, "2027-01-11T14:30:00+00:00"))
         self.assertEqual((limits.max_quantity, limits.max_notional), (None, {"USD": Decimal("0.5")}))
         self.assertRaisesRegex(RequestError, "FORBIDDEN", client.get_limits, "A0008")
+
+    def test_reads_the_use_of_a_shared_credit_limit(self):
+        url = self.start_gateway(create_answer({"limits": [
+            {"name": "desk", "tradeDate": "2027-01-08", "currency": "USD", "maxNotional": "100", "usedNotional": "0.1"}]}))
+
+        [use] = Client([url], "token").list_credit_uses("A0007", date(2027, 1, 8), 60)
+
+        self.assertEqual((use.account, use.max_notional - use.used_notional), (None, Decimal("99.9")))
+        self.assertEqual(self.requests, ["/v1/credit?account=A0007&tradeDate=2027-01-08"])
 
     def test_retries_the_same_group_with_exact_numbers(self):
         url = self.start_gateway(create_problem(429, "OVERLOADED"), DISCONNECT, create_problem(504, "UNKNOWN"), COMMITTED)
