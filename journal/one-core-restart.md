@@ -95,3 +95,46 @@ Each ran once, so the second change's gain is not separate from chance. No test 
 A venue listens no sooner than in the second run (5.9 to 18.3 s), since `cluster up` starts two JVMs before the server's on the same core. The shard that lost all replicas waited for C22, the slowest,
 with which handshakes still timed out 43 s after its start. **What stands in the way** is a restarted process's 300 handshakes, on a core that it shares with its compilers and the tunnel.
 Not tried: starting the servers directly, as the systemd units do, and accepting a shard's own replicas before the venues.
+
+## Control traffic that grows with lateness
+
+Reading the code after that run showed two loads that rise when a large cluster is late, and so make it later:
+
+- A leader probes each late venue every 50 ms, outside the limit of 250 logons a second. With 114 late venues that is 2,280 a second, against about 800 messages for its groups.
+  A restarted venue is late for all 90 leaders, and gets 1,800 a second while its code is still interpreted.
+- Any late venue starts a path survey, at least every 2 s. All three replicas then probe, and so dial, all 114 venues. A new leader does that at once, since no venue has answered it yet.
+
+**The question for separate machines.** With both bounded, C1 alone on one-core nodes too, and servers started as their systemd units do, do the locks end in time on 300 one-core machines?
+
+## 300 machines: P3 holds
+
+The machines, the scenario, the faults and the checker's limits are those of the third run. **The procedure changed in two ways.** Servers start through
+`leglock coordinator` and `leglock venue`, as in their systemd units, and not through `cluster up`. And each host's clock was first stepped to a load host's, from the fastest
+of 41 round trips. The offsets were up to 82 ms before that, and from -12 to 30 ms after the last run, against the tolerance of 100. These are all three starts, on the same machines, from empty disks:
+
+| Build | Result |
+|---|---|
+| Probes that back off, fewer surveys, C1 alone on one-core nodes | **No start in 220 s.** Shard 0 had no lasting leader, and no sampled process had a config lease. |
+| And a slower search for that lease | Healthy at most 25 s after the last host started. Power loss only, with no destroyed node: **passed,** 1,320,589 groups. |
+| And ordered handshakes, and no config parser in a one-core venue's launcher | Healthy at the first check. The whole test: **passed,** 1,321,689 groups, with no lock left open. |
+
+**The failed start showed the largest load, which we had not guessed.** A node without a lease polled the three nodes of the config log, and about ten others, every 25 ms.
+That is 7,200 polls a second at each of the three. C1's host spent most of its core on the tunnel and lost a third to steal, C1 dropped 51,899 polls, and so nobody got a lease. The interval is now 2 ms for each node,
+from 25 to 250 ms. The third run's two failed starts probably had this cause too, and not the handshakes that we blamed.
+
+| Seconds from the restart | Third run | Unordered handshakes | Ordered handshakes |
+|---|---|---|---|
+| A node listens | 6.1 to 11.9 | 2.7 to 4.9 | 2.0 to 4.2 |
+| Nine nodes whose shards kept a leader are ready | 18 to 32 | 7.2 to 13.7 | 3.1 to 6.2 |
+| The three nodes of one shard are ready | 43 to 45 | 12.1 to 12.6 | 4.5 to 4.8 |
+| A venue listens | 7.1 to 13.7 | 3.9 to 5.0 | 2.9 to 4.7 |
+| Its last restored lock ends; the limit is 12 | | Not read | 4.2 to 10.3 |
+| It is ready | 44 to 45 | 12.8 to 14.6 | 9.5 to 16.7 |
+| The longest lock, with the 7 s outage | 51 | 15.4 | 17.5 |
+| Committed; p50 in ms | 27%; 332 | 31%; 218 | 35%; 215 |
+
+With unordered handshakes, the one between two restarted replicas ended only with the 150 or so others, 6 s after both listened. A node's dial of a node now goes first,
+and other servers' handshakes start one for each iteration of the loop. That gains 7.5 s for the shard. **It gains nothing for the slowest venue, and may cost it:** V106 ended its first lock 4.6 s after it listened,
+since its own dials all start together. Its margin is 1.7 s. Queuing those dials, leaders first, was not tried.
+
+The direct start, C1, the probes and the surveys were not measured one at a time. The median host is still 90% busy: a leader's JVM takes a fifth of its core, and the tunnel and steal the rest.

@@ -101,3 +101,7 @@ A node's host computed on 1.1 to 3.2 cores, spent 1.3 to 2.1 in the kernel, and 
 - **One gateway's host lost 2 of its 4 cores** in the first three runs. That probably explains the streams' delay, and the skeleton's p99. Clients do not leave a gateway that is only slow.
 
 The largest run, with a lost zone, was conditional on this one, and has not been made.
+
+## Are the refusals the loss?
+
+**The question for separate machines.** Do the leaders' refusals cause the loss on 100 machines, or only report it? And do six nodes, with one shard each, commit more than three?

@@ -35,9 +35,9 @@ class Cluster:
         self.shared_cores = shared_cores
 
     def start_command(self, *arguments: str, cores: list[int] | None = None, **options) -> subprocess.Popen[str]:
-        # A restarted process gets the options of a one-core host, not those of a local cluster.
+        # Every process gets the compiler of a one-core host.
         environment = {
-            "LEGLOCK_COORDINATOR_OPTIONS": "-Xms256m -Xmn128m -XX:TieredStopAtLevel=" + ("4" if cores else "1"),
+            "LEGLOCK_COORDINATOR_OPTIONS": "-Xms256m -Xmn128m -XX:TieredStopAtLevel=1",
             "LEGLOCK_VENUE_OPTIONS": "-XX:TieredStopAtLevel=1",
         }
         core_list = ",".join(map(str, cores or self.shared_cores))

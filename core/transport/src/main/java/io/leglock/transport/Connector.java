@@ -27,11 +27,27 @@ final class Connector {
             ? HandshakeThreads.PROCESS.group.next()
             : HandshakeThreads.PROCESS.firstLoop;
     DialBacklog.PROCESS.addDial();
-    loop.execute(
+    Runnable dial =
         () -> {
           DialBacklog.PROCESS.recordProgress(ActorHost.getNowNs());
           dialSocket(loop, address, endpoint, settings.findUnixAddress(endpoint));
-        });
+        };
+    // A venue dials only the peers that it needs, so its dials precede the connections it accepts.
+    if (getPriority(address) == HandshakePriority.MEMBER && settings.role() != LinkRole.VENUE) {
+      loop.execute(
+          () -> HandshakeThreads.PROCESS.queueHandshake(loop, HandshakePriority.MEMBER, dial));
+    } else {
+      loop.execute(dial);
+    }
+  }
+
+  private HandshakePriority getPriority(Address address) {
+    if (settings.role() == LinkRole.CLIENT) {
+      return HandshakePriority.CLIENT;
+    }
+    return settings.role() == LinkRole.COORDINATOR && address.role() == Address.Role.COORDINATOR
+        ? HandshakePriority.URGENT
+        : HandshakePriority.MEMBER;
   }
 
   /** Dials over TCP if {@code unixAddress} is null or refuses, as a peer without epoll does. */
@@ -93,8 +109,7 @@ final class Connector {
     Sockets.configureForHandshake(channel.config(), settings.clusterId().isEmpty());
     TlsSettings tls = settings.tls();
     if (tls != null) {
-      boolean hasPriority = settings.role() != LinkRole.CLIENT;
-      channel.pipeline().addLast(tls.createDialerHandler(channel.alloc(), hasPriority));
+      channel.pipeline().addLast(tls.createDialerHandler(channel.alloc(), getPriority(address)));
     }
     Dial dial = new Dial(channel, address);
     channel.pipeline().addLast(dial);

@@ -27,7 +27,7 @@ final class HandshakeThreads {
   /** Serves the listeners, and the connections that are known to be between servers. */
   final EventLoop firstLoop;
 
-  private final Map<EventExecutor, ClientQueue> queuesByLoop = new HashMap<>();
+  private final Map<EventExecutor, HandshakeQueue> queuesByLoop = new HashMap<>();
 
   private HandshakeThreads() {
     int threadCount = Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 4));
@@ -37,30 +37,37 @@ final class HandshakeThreads {
             new DefaultThreadFactory("leglock-handshake", /* daemon= */ true),
             Sockets.createIoHandlerFactory());
     firstLoop = group.next();
-    group.forEach(loop -> queuesByLoop.put(loop, new ClientQueue(loop)));
+    group.forEach(loop -> queuesByLoop.put(loop, new HandshakeQueue(loop)));
   }
 
   /**
-   * Runs a client's key exchange after those that were queued earlier. Each is followed by a pause
-   * of its own duration, so clients get half of a thread, and a server's handshake waits for one of
-   * theirs at most. Call it on {@code loop}.
+   * Starts {@code handshake} after the waiting ones of its own or a higher priority. One starts in
+   * each iteration of the loop, so few are open, and an urgent one waits for only those. A client's
+   * is followed by a pause of its own duration, so clients get half of a thread. Call it on {@code
+   * loop}.
    */
-  void queueClientHandshake(EventExecutor loop, Runnable handshake) {
-    Objects.requireNonNull(queuesByLoop.get(loop)).addHandshake(handshake);
+  void queueHandshake(EventExecutor loop, HandshakePriority priority, Runnable handshake) {
+    Objects.requireNonNull(queuesByLoop.get(loop)).addHandshake(priority, handshake);
   }
 
-  /** {@link ConnectionLimits} and the handshake timeout bound its length. */
-  private static final class ClientQueue {
+  /** {@link ConnectionLimits}, the number of peers and the handshake timeout bound its length. */
+  private static final class HandshakeQueue {
     private final EventExecutor loop;
-    private final ArrayDeque<Runnable> handshakes = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> memberHandshakes = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> clientHandshakes = new ArrayDeque<>();
     private boolean isScheduled;
 
-    ClientQueue(EventExecutor loop) {
+    HandshakeQueue(EventExecutor loop) {
       this.loop = loop;
     }
 
-    void addHandshake(Runnable handshake) {
-      handshakes.add(handshake);
+    /** Even an urgent one is a task, so that it runs after this read has seen a close. */
+    void addHandshake(HandshakePriority priority, Runnable handshake) {
+      if (priority == HandshakePriority.URGENT) {
+        loop.execute(handshake);
+        return;
+      }
+      (priority == HandshakePriority.MEMBER ? memberHandshakes : clientHandshakes).add(handshake);
       if (!isScheduled) {
         isScheduled = true;
         loop.execute(this::runNextHandshake);
@@ -68,14 +75,16 @@ final class HandshakeThreads {
     }
 
     private void runNextHandshake() {
-      Runnable handshake = handshakes.poll();
+      boolean isClient = memberHandshakes.isEmpty();
+      Runnable handshake = (isClient ? clientHandshakes : memberHandshakes).poll();
       isScheduled = handshake != null;
       if (handshake != null) {
         long startNs = System.nanoTime();
         try {
           handshake.run();
         } finally {
-          long pauseNs = Math.min(System.nanoTime() - startNs, MAX_PAUSE_NS);
+          // A scheduled task follows the loop's next reads, even with no delay.
+          long pauseNs = isClient ? Math.min(System.nanoTime() - startNs, MAX_PAUSE_NS) : 0;
           var unused = loop.schedule(this::runNextHandshake, pauseNs, TimeUnit.NANOSECONDS);
         }
       }

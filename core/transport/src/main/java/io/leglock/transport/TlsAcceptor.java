@@ -8,8 +8,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts TLS on an accepted connection: at once if the ClientHello marks a server or a gateway, and
- * otherwise through the clients' queue. The mark gives priority only, and authenticates nothing.
+ * Starts TLS on an accepted connection, in the order of the priority that the server name of its
+ * ClientHello marks. The mark gives priority only, and authenticates nothing.
  */
 final class TlsAcceptor extends AbstractSniHandler<Boolean> {
   private static final int MAX_CLIENT_HELLO_BYTES = 16 * 1024;
@@ -26,18 +26,18 @@ final class TlsAcceptor extends AbstractSniHandler<Boolean> {
 
   @Override
   protected Future<Boolean> lookup(ChannelHandlerContext context, @Nullable String serverName) {
+    HandshakePriority priority = tls.getPriority(serverName);
+    if (priority == HandshakePriority.CLIENT) {
+      if (!queueAdmission.getAsBoolean()) {
+        return context.executor().newSucceededFuture(false);
+      }
+      context.channel().config().setAutoRead(false);
+    }
+    // A member's channel is still read, which shows a close. Key exchanges for dialers that timed
+    // out would make the later ones time out too.
     Promise<Boolean> turn = context.executor().newPromise();
-    if (tls.isMemberName(serverName)) {
-      // The task runs after this read has seen a close. Key exchanges for dialers that timed out in
-      // the accept queue would make the later ones time out too.
-      context.executor().execute(() -> turn.setSuccess(true));
-      return turn;
-    }
-    if (!queueAdmission.getAsBoolean()) {
-      return context.executor().newSucceededFuture(false);
-    }
-    context.channel().config().setAutoRead(false);
-    HandshakeThreads.PROCESS.queueClientHandshake(context.executor(), () -> turn.setSuccess(true));
+    HandshakeThreads.PROCESS.queueHandshake(
+        context.executor(), priority, () -> turn.setSuccess(true));
     return turn;
   }
 

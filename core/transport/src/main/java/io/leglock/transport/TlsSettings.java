@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TlsSettings {
   private static final int MEMBER_NAME_HEX_DIGITS = 32;
+  private static final String URGENT_PREFIX = "replica.";
 
   private final Supplier<SslContext> dialerContext;
   private final @Nullable ServerCredentials serverCredentials;
@@ -88,8 +89,13 @@ public final class TlsSettings {
     }
   }
 
-  boolean isMemberName(@Nullable String serverName) {
-    return memberName != null && memberName.equals(serverName);
+  HandshakePriority getPriority(@Nullable String serverName) {
+    if (memberName != null && memberName.equals(serverName)) {
+      return HandshakePriority.MEMBER;
+    }
+    return memberName != null && (URGENT_PREFIX + memberName).equals(serverName)
+        ? HandshakePriority.URGENT
+        : HandshakePriority.CLIENT;
   }
 
   /** Every server has the venues' CA, a renewal keeps its key, and no trader is given it. */
@@ -105,12 +111,13 @@ public final class TlsSettings {
     return serverCredentials;
   }
 
-  /** A dialer that {@code hasPriority} does not wait behind the handshakes of clients. */
-  SslHandler createDialerHandler(ByteBufAllocator allocator, boolean hasPriority) {
+  /** {@code priority} is that which the acceptor is asked for. */
+  SslHandler createDialerHandler(ByteBufAllocator allocator, HandshakePriority priority) {
     SslHandler handler = createHandler(dialerContext.get(), allocator);
-    if (hasPriority && memberName != null) {
+    if (priority != HandshakePriority.CLIENT && memberName != null) {
       SSLParameters parameters = handler.engine().getSSLParameters();
-      parameters.setServerNames(List.of(new SNIHostName(memberName)));
+      String prefix = priority == HandshakePriority.URGENT ? URGENT_PREFIX : "";
+      parameters.setServerNames(List.of(new SNIHostName(prefix + memberName)));
       handler.engine().setSSLParameters(parameters);
     }
     return handler;

@@ -1,5 +1,7 @@
 package io.leglock.transport;
 
+import static io.leglock.transport.HandshakePriority.CLIENT;
+import static io.leglock.transport.HandshakePriority.MEMBER;
 import static io.leglock.transport.TestHosts.C0;
 import static io.leglock.transport.TestHosts.C1;
 import static io.leglock.transport.TestHosts.V00;
@@ -11,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.message.client.Hello;
 import io.leglock.protocol.message.commit.Inquiry;
+import io.leglock.protocol.message.replica.Relay;
 import io.leglock.transport.RecordingActor.Delivery;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.ReferenceCountUtil;
@@ -110,12 +113,12 @@ class ConnectionBurstTest {
                     clientTls.withMemberPriority(directory.resolve("missing.pem")),
                     clientTls.withMemberPriority(otherCaFile),
                     clientTls.withMemberPriority(authority.caFile))
-                .map(tls -> serverTls.isMemberName(findServerName(tls))))
-        .containsExactly(false, false, false, true);
+                .map(tls -> serverTls.getPriority(findServerName(tls, MEMBER))))
+        .containsExactly(CLIENT, CLIENT, CLIENT, MEMBER);
   }
 
-  private static String findServerName(TlsSettings tls) {
-    SSLEngine engine = tls.createDialerHandler(ByteBufAllocator.DEFAULT, true).engine();
+  private static String findServerName(TlsSettings tls, HandshakePriority priority) {
+    SSLEngine engine = tls.createDialerHandler(ByteBufAllocator.DEFAULT, priority).engine();
     List<SNIServerName> names = engine.getSSLParameters().getServerNames();
     ReferenceCountUtil.release(engine);
     return names == null || names.isEmpty() ? "" : ((SNIHostName) names.get(0)).getAsciiName();
@@ -134,18 +137,7 @@ class ConnectionBurstTest {
         hosts.startHost(
             HostSettings.forClient(List.of(hosts.getEndpoint(C0)))
                 .withTls(TlsSettings.forClient(authority.caFile)));
-    // Each of these entries is followed by a pause of at least its 1 ms, so the queues stay full.
-    AtomicBoolean isBurstActive = new AtomicBoolean(true);
-    for (var loop : HandshakeThreads.PROCESS.group) {
-      Runnable slowHandshake = () -> LockSupport.parkNanos(isBurstActive.get() ? 1_000_000 : 0);
-      loop.submit(
-              () -> {
-                for (int index = 0; index < 30_000; index++) {
-                  HandshakeThreads.PROCESS.queueClientHandshake(loop, slowHandshake);
-                }
-              })
-          .sync();
-    }
+    AtomicBoolean isBurstActive = fillQueues(CLIENT);
     try {
       client.sendMessage(client.host.getSeedAddresses().get(0), new Hello(1, "token", 0));
       waitUntil(() -> coordinator.getConnectionCount() == 1);
@@ -156,5 +148,50 @@ class ConnectionBurstTest {
       isBurstActive.set(false);
     }
     assertThat(takeNext(coordinator.deliveries).message()).isInstanceOf(Hello.class);
+  }
+
+  @Test
+  void aReplicaDoesNotWaitBehindTheHandshakesOfVenues(@TempDir Path directory) throws Exception {
+    TestAuthority authority = new TestAuthority(directory);
+    Address replicaAddress = Address.ofCoordinator(1, 0);
+    RecordingActor coordinator =
+        hosts.startHost(
+            hosts.createSettings(C0).withTls(authority.issueCredentials("C0", authority.caFile)));
+    RecordingActor venue =
+        hosts.startHost(
+            hosts.createSettings(V00).withTls(authority.issueCredentials("V00", authority.caFile)));
+    RecordingActor replica =
+        hosts.startHost(
+            hosts
+                .createSettings(replicaAddress)
+                .withTls(authority.issueCredentials("C1", authority.caFile)));
+    AtomicBoolean isBurstActive = fillQueues(MEMBER);
+    Relay relay = new Relay(0, false, INQUIRY);
+    try {
+      venue.sendMessage(C0, INQUIRY);
+      waitUntil(() -> coordinator.getConnectionCount() == 1);
+      replica.sendMessage(C0, relay);
+
+      assertThat(takeNext(coordinator.deliveries)).isEqualTo(new Delivery(replicaAddress, relay));
+    } finally {
+      isBurstActive.set(false);
+    }
+    assertThat(takeNext(coordinator.deliveries)).isEqualTo(new Delivery(V00, INQUIRY));
+  }
+
+  /** Keeps the queues of every loop full for 30 s or more, or until the result is set to false. */
+  private static AtomicBoolean fillQueues(HandshakePriority priority) throws InterruptedException {
+    AtomicBoolean isBurstActive = new AtomicBoolean(true);
+    Runnable slowHandshake = () -> LockSupport.parkNanos(isBurstActive.get() ? 1_000_000 : 0);
+    for (var loop : HandshakeThreads.PROCESS.group) {
+      loop.submit(
+              () -> {
+                for (int index = 0; index < 30_000; index++) {
+                  HandshakeThreads.PROCESS.queueHandshake(loop, priority, slowHandshake);
+                }
+              })
+          .sync();
+    }
+    return isBurstActive;
   }
 }

@@ -3,6 +3,7 @@ package io.leglock.coordinator;
 import static io.leglock.coordinator.ScriptedShard.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.coordinator.path.PathSurvey;
 import io.leglock.coordinator.session.VenueLinks;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.actor.Address;
@@ -16,9 +17,12 @@ import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.archive.ShardArchive;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Answers need session budget, which only answered logons grant and free. */
 class VenueHeartbeatTest {
@@ -28,6 +32,7 @@ class VenueHeartbeatTest {
 
   private final ScriptedShard script = new ScriptedShard();
   private LaneContext lane = script.lane;
+  private ShardContext context;
 
   @Test
   void logsOnThroughEveryRelayLongBeforeALongLeaseEnds() {
@@ -60,6 +65,34 @@ class VenueHeartbeatTest {
     assertThat(script.lastLogonByVenue.get(1).sentNs()).isLessThan(lane.nowNs);
   }
 
+  @Test
+  void probesALateVenueOfALargeClusterEverLessOften() {
+    VenueLinks links = createLinks(/* lockTtlMs= */ 50, /* shardCount= */ 100);
+    Set<Long> logonTimesNs = new HashSet<>();
+    for (int elapsedMs = 0; elapsedMs < 10_000; elapsedMs += 10) {
+      pollAfter(links, 10);
+      logonTimesNs.add(script.lastLogonByVenue.get(0).sentNs());
+    }
+
+    // The 25 heartbeats, and a few probes when the venue becomes late.
+    assertThat(logonTimesNs).hasSizeBetween(27, 31);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, 50", "100, 5000"})
+  void delaysTheSurveyOfSilentVenuesOnlyInALargeCluster(int shardCount, int expectedDelayMs) {
+    VenueLinks links = createLinks(/* lockTtlMs= */ 50, shardCount);
+    PathSurvey survey = new PathSurvey(context, links);
+    int elapsedMs = 0;
+    do {
+      elapsedMs += 50;
+      lane.nowNs += 50 * MILLISECOND_NS;
+      survey.poll(/* isRequested= */ false, /* logDelayNs= */ 0);
+    } while (script.takeMessages(FOLLOWERS.get(0)).isEmpty() && elapsedMs < 20_000);
+
+    assertThat(elapsedMs).isEqualTo(expectedDelayMs);
+  }
+
   private VenueLinks createLinks(int lockTtlMs, int shardCount) {
     Topology topology = script.lane.topology;
     lane =
@@ -82,10 +115,8 @@ class VenueHeartbeatTest {
     lane.nowNs = script.lane.nowNs;
     ShardArchive archive = ArchiveStore.createInMemory().openArchive(0);
     ShardState state = new ShardState(archive, 4, lane.getMetrics());
-    return new VenueLinks(
-        new ShardContext(0, lane, script, state, archive, new OutcomeOutbox(lane, archive)),
-        1,
-        Set::of);
+    context = new ShardContext(0, lane, script, state, archive, new OutcomeOutbox(lane, archive));
+    return new VenueLinks(context, 1, Set::of);
   }
 
   private void pollAfter(VenueLinks links, long delayMs) {

@@ -124,10 +124,6 @@ public final class JvmOptions {
           PRE_TOUCH,
           SERVER_LOGGING);
 
-  /** Profiling and C2 would double the time of a restart; see journal/one-core-restart.md. */
-  private static final List<String> ONE_CORE_VENUE =
-      joinLists(QUIET_VENUE, "-XX:TieredStopAtLevel=1");
-
   /** The default inlining saves a fifth of a leader's time; see journal/leader-cpu.md. */
   private static final List<String> COORDINATOR =
       List.of(
@@ -189,7 +185,10 @@ public final class JvmOptions {
       options.addAll(0, NO_SPECULATION);
     }
     if (SERVER_COMMANDS.contains(command)) {
-      options.addAll(0, SERVER_C2_THRESHOLDS);
+      // On one core, profiling and C2 double the time of a restart; see
+      // journal/one-core-restart.md.
+      options.addAll(
+          0, CORE_COUNT == 1 ? List.of("-XX:TieredStopAtLevel=1") : SERVER_C2_THRESHOLDS);
     }
     return options;
   }
@@ -210,9 +209,14 @@ public final class JvmOptions {
   }
 
   static List<String> listProcessOptions(ProcessConfig process) {
-    boolean isBusyVenue = process.isVenue() && process.getVenueConfig().highLoad();
-    List<String> quietOptions = CORE_COUNT == 1 ? ONE_CORE_VENUE : QUIET_VENUE;
-    return listOptions(process.getRole(), isBusyVenue ? BUSY_VENUE : quietOptions);
+    boolean isBusyVenue =
+        allowsBusyVenue() && process.isVenue() && process.getVenueConfig().highLoad();
+    return listOptions(process.getRole(), isBusyVenue ? BUSY_VENUE : QUIET_VENUE);
+  }
+
+  /** If not, a venue's options need no config, whose parsing takes a slow core over a second. */
+  static boolean allowsBusyVenue() {
+    return CORE_COUNT > 1;
   }
 
   /**

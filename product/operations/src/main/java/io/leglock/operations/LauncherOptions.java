@@ -24,7 +24,9 @@ public final class LauncherOptions {
       // A subcommand, such as add, is an operator's command and no server.
       return JvmOptions.listOptions("node");
     }
-    return command.equals("venue") ? listVenueOptions(arguments) : JvmOptions.listOptions(command);
+    return command.equals("venue") && JvmOptions.allowsBusyVenue()
+        ? listVenueOptions(arguments)
+        : JvmOptions.listOptions(command);
   }
 
   private static List<String> listVenueOptions(List<String> arguments) {

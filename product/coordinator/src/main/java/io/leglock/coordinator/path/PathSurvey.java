@@ -118,7 +118,10 @@ public final class PathSurvey {
             || logDelayNs > SUSPECT_LOG_DELAY_NS
             || lane.getPaths().isCutOffFromGateway();
     boolean isIdle = gapNs > 0 && traffic.getSubmissionCount() == surveyedSubmissionCount;
-    boolean isDue = nowNs - lastEndNs >= (isRequested || hasSymptom ? gapNs : ROUTINE_GAP_NS);
+    long unrequestedGapNs =
+        hasSymptom ? Math.max(gapNs, venueLinks.getMinSurveyGapNs()) : ROUTINE_GAP_NS;
+    boolean isDue =
+        nowNs - lastEndNs >= (isRequested ? gapNs : Math.min(unrequestedGapNs, ROUTINE_GAP_NS));
     if (query == null && isDue && (isRequested || !isIdle) && listNodes().size() > 1) {
       startSurvey();
     }

@@ -76,6 +76,8 @@ public final class VenueLink {
   private boolean usedSinceLogon;
   private long awaitingSinceNs = NOT_AWAITING;
   private long overdueSinceNs = NOT_AWAITING;
+  private long probingSinceNs = NOT_AWAITING;
+  private long lastLogonNs;
 
   VenueLink(LaneContext lane, int shard, int term, int venue) {
     this.lane = lane;
@@ -258,11 +260,20 @@ public final class VenueLink {
   }
 
   /**
-   * Returns whether to send logons at the highest rate. Only their answers show that a late link
+   * Returns whether the link needs logons even when idle. Only their answers show that a late link
    * has recovered, free the budget of messages that need no answer, and show which route works.
    */
   boolean needsProbe() {
     return isLateFor(0) || !backlog.isEmpty() || hasRelay();
+  }
+
+  /**
+   * Returns whether to send a logon between two heartbeats. The gaps double while the need lasts,
+   * since at a fixed rate the probes of many shards would keep a slow venue or leader slow.
+   */
+  boolean isProbeDue() {
+    return probingSinceNs != NOT_AWAITING
+        && lane.getNowNs() - lastLogonNs >= lastLogonNs - probingSinceNs;
   }
 
   void sendLogon(
@@ -289,6 +300,7 @@ public final class VenueLink {
       relays.listRelays(lane.getNowNs()).forEach(relay -> sendThrough(relay, logon));
     }
     usedSinceLogon = false;
+    lastLogonNs = lane.getNowNs();
     answerTimes.onSent(lane.getNowNs());
     awaitAnswer();
   }
@@ -308,6 +320,7 @@ public final class VenueLink {
         (nowNs - overdueSinceNs > UNREACHABLE_TIMEOUT_NS || isLateFor(UNREACHABLE_TIMEOUT_NS))
             && !lane.getVenueHours().isClosed(getVenue()));
     drainBacklog();
+    probingSinceNs = needsProbe() ? Math.min(probingSinceNs, nowNs) : NOT_AWAITING;
   }
 
   /** The leaders of all shards on this node share the venue's gauge. */

@@ -20,6 +20,8 @@ public final class VenueLinks {
   /** In a large cluster, no shard sends and no venue receives more than 250 logons a second. */
   private static final int INTERVAL_MS_PER_PEER = 4;
 
+  private static final int SURVEY_GAP_MS_PER_PEER = 100;
+
   private final ShardContext context;
   private final int term;
   private final long leadershipId;
@@ -27,6 +29,7 @@ public final class VenueLinks {
   private final Supplier<Set<Integer>> unverifiedVenues;
   private final List<VenueLink> links = new ArrayList<>();
   private final long heartbeatIntervalNs;
+  private final long minSurveyGapNs;
   private long nextHeartbeatNs;
   private long nextProbeNs;
   private long heartbeatCount;
@@ -45,6 +48,17 @@ public final class VenueLinks {
             fanOut <= MAX_SMALL_FAN_OUT
                 ? MIN_HEARTBEAT_INTERVAL_MS
                 : fanOut * INTERVAL_MS_PER_PEER);
+    this.minSurveyGapNs =
+        TimeUnit.MILLISECONDS.toNanos(
+            Math.max(0, fanOut - MAX_SMALL_FAN_OUT) * SURVEY_GAP_MS_PER_PEER);
+  }
+
+  /**
+   * Returns the least time between path surveys that no handover waits for. In each, every replica
+   * dials and probes every venue, and in a large cluster some venue is always late.
+   */
+  public long getMinSurveyGapNs() {
+    return minSurveyGapNs;
   }
 
   /** Returns the longest vote timeout of {@code venues}, which follows the TTL that each grants. */
@@ -83,19 +97,19 @@ public final class VenueLinks {
    */
   public long poll(long logDelayNs, Consumer<Watermarks> openGroupSource) {
     long nowNs = context.lane().getNowNs();
-    boolean needsProbe = false;
+    boolean hasDueProbe = false;
     addLinks(context.lane().getTopology().catalog().venueCount());
     for (VenueLink link : links) {
       link.poll(logDelayNs);
-      needsProbe |= link.needsProbe();
+      hasDueProbe |= link.isProbeDue();
     }
     if (nowNs >= nextHeartbeatNs) {
       // Aligned, so that the logons of a lane's shards share their writes.
       nextHeartbeatNs = (nowNs / heartbeatIntervalNs + 1) * heartbeatIntervalNs;
       boolean includeIdleLinks = heartbeatCount++ % HEARTBEATS_PER_IDLE_LOGON == 0;
       sendLogons(openGroupSource, link -> includeIdleLinks || !link.isIdle() || link.needsProbe());
-    } else if (needsProbe && nowNs >= nextProbeNs) {
-      sendLogons(openGroupSource, VenueLink::needsProbe);
+    } else if (hasDueProbe && nowNs >= nextProbeNs) {
+      sendLogons(openGroupSource, VenueLink::isProbeDue);
     }
     return nextHeartbeatNs;
   }

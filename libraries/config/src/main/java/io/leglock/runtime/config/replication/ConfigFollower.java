@@ -2,6 +2,7 @@ package io.leglock.runtime.config.replication;
 
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.SearchPacer;
+import io.leglock.runtime.config.ClusterConfig;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -15,6 +16,12 @@ public final class ConfigFollower {
   private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long VENUE_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long VENUE_RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /**
+   * All processes search at once, and all poll the nodes of the config log. At a fixed interval,
+   * hundreds would overload those nodes, and so never get a lease; see journal/one-core-restart.md.
+   */
+  private static final long RETRY_INTERVAL_NS_PER_PROCESS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** A process that polls a running leader always has more. With less it searches for one. */
   private static final long MIN_REMAINING_NS = TimeUnit.MILLISECONDS.toNanos(1_250);
@@ -65,10 +72,17 @@ public final class ConfigFollower {
 
   private long getNextRoundNs() {
     long regularNs = lastRoundNs + (isVenue ? VENUE_POLL_INTERVAL_NS : POLL_INTERVAL_NS);
-    long retryNs = lastRoundNs + (isVenue ? VENUE_RETRY_INTERVAL_NS : RETRY_INTERVAL_NS);
+    long retryNs = lastRoundNs + getRetryIntervalNs();
     return store.isReportedRemoved()
         ? regularNs
         : Math.min(regularNs, Math.max(retryNs, getSearchStartNs()));
+  }
+
+  private long getRetryIntervalNs() {
+    ClusterConfig config = store.getConfig();
+    return Math.max(
+        isVenue ? VENUE_RETRY_INTERVAL_NS : RETRY_INTERVAL_NS,
+        RETRY_INTERVAL_NS_PER_PROCESS * (isVenue ? config.venues() : config.coordinators()).size());
   }
 
   private long getSearchStartNs() {
