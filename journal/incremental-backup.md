@@ -56,3 +56,15 @@ which travel as fragments. The lane's one fragment buffer became one for each sh
 
 That is 109,000 outcomes/s, or 9 hours for a day at peak. What remains was not profiled: the command decodes the backup three times, reads each batch
 back by ID, and reads the ledgers once on one thread, because the owner of a reused sequence number depends on their order.
+
+### Round trips
+
+A wall-clock profile at 2 million outcomes had 30 of 48 s in the writes of the backup. Each batch took about 26 round trips in series: half for its fragments, and half to read it back by ID.
+The decoding, which was the guess above, took 4% of those threads' time. Now a batch's fragments leave together, and it is read back only if the shard's outcome count has not grown by its size.
+
+| 2 million outcomes onto three empty nodes, alternately, on 18 cores with a load average of 60 to 90 | Seconds | Command's CPU seconds | Nodes' CPU seconds, with their warm-up |
+|---|---|---|---|
+| Before | 53.9, 46.4, 52.7 | 44, 45, 49 | 191, 188, 195 |
+| After | 34.2, 36.7, 27.6 | 38, 37, 30 | 160, 163, 134 |
+
+The two changes were not timed separately, and 10 million were not run again. What remains is the start, and three passes over the ledgers, of which one has a single thread.

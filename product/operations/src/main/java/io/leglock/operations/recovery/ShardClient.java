@@ -15,12 +15,14 @@ import io.leglock.protocol.message.client.RecoveryFragment;
 import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.ShardControls;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -43,6 +45,9 @@ public record ShardClient(Sender client, int index) {
 
   /** Each batch waits for a sync of the shard's log. A lane applies one within milliseconds. */
   private static final int MAX_BATCH_BYTES = 160 << 10;
+
+  /** The fragments of one batch. */
+  private static final int MAX_OPEN_FRAGMENTS = MAX_BATCH_BYTES / MAX_CHANGE_BYTES + 1;
 
   private static final int MAX_FRAGMENTED_ATTEMPTS = 5;
 
@@ -115,8 +120,8 @@ public record ShardClient(Sender client, int index) {
   }
 
   /**
-   * Writes {@code groups} and reads them back. Returns those whose ID the shard has for another
-   * incarnation, and throws if one is missing.
+   * Writes {@code groups}, and reads them back unless each has added an outcome. Returns those
+   * whose ID the shard has for another incarnation, and throws if one is missing.
    */
   List<FinalGroup> writeOutcomes(List<FinalGroup> groups) {
     if (groups.isEmpty()) {
@@ -129,7 +134,14 @@ public record ShardClient(Sender client, int index) {
       repeatedGroups.addAll(writeOutcomes(groups.subList(groups.size() / 2, groups.size())));
       return repeatedGroups;
     }
-    applyChange(new RecoveryChange(ShardControls.NONE, groups, List.of(), List.of()));
+    // The reply to a lookup omits the controls. One that follows the change only causes the reads.
+    CompletableFuture<RecoveryReply> earlierState =
+        startRequest(false, null, List.of(groups.get(0).group().id()));
+    RecoveryChange change = new RecoveryChange(ShardControls.NONE, groups, List.of(), List.of());
+    if (applyChange(change).nextPosition()
+        == awaitReply(earlierState).nextPosition() + groups.size()) {
+      return List.of();
+    }
     Map<GroupId, FinalGroup> storedById = new HashMap<>();
     Set<GroupId> openIds = new HashSet<>();
     readGroups(
@@ -174,11 +186,14 @@ public record ShardClient(Sender client, int index) {
     return reply;
   }
 
-  /** A new leader lacks the earlier fragments, and rejects the next one. */
+  /**
+   * A leader rejects a fragment if it lacks an earlier one: after an election, or if a redirect has
+   * reordered them. So a retry sends one at a time.
+   */
   private RecoveryReply sendFragmentsWithRetry(byte[] bytes) {
     for (int attempt = 1; ; attempt++) {
       try {
-        return sendFragments(bytes);
+        return sendFragments(bytes, attempt == 1 ? MAX_OPEN_FRAGMENTS : 1);
       } catch (ClusterException e) {
         if (attempt == MAX_FRAGMENTED_ATTEMPTS
             || !(e.getCause() instanceof RequestFailedException cause)
@@ -189,10 +204,14 @@ public record ShardClient(Sender client, int index) {
     }
   }
 
-  private RecoveryReply sendFragments(byte[] bytes) {
+  private RecoveryReply sendFragments(byte[] bytes, int maxOpenCount) {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes);
-    for (int offset = 0; ; offset += MAX_CHANGE_BYTES) {
+    Queue<CompletableFuture<RecoveryReply>> openReplies = new ArrayDeque<>();
+    for (int offset = 0; offset < bytes.length; offset += MAX_CHANGE_BYTES) {
+      if (openReplies.size() == maxOpenCount) {
+        awaitReply(openReplies.remove());
+      }
       int length = Math.min(MAX_CHANGE_BYTES, bytes.length - offset);
       RecoveryFragment fragment =
           new RecoveryFragment(
@@ -200,8 +219,9 @@ public record ShardClient(Sender client, int index) {
               offset,
               offset + length == bytes.length,
               Encoded.copyRemaining(new Decoder(bytes, offset, length)));
-      RecoveryReply reply =
-          sendRequest(
+      openReplies.add(
+          client.sendRecoveryRequest(
+              index,
               requestId ->
                   new RecoveryRequest(
                       requestId,
@@ -211,22 +231,25 @@ public record ShardClient(Sender client, int index) {
                       Long.MAX_VALUE,
                       Long.MAX_VALUE,
                       List.of(),
-                      fragment));
-      if (fragment.isLast()) {
-        return reply;
-      }
+                      fragment)));
     }
+    while (openReplies.size() > 1) {
+      awaitReply(openReplies.remove());
+    }
+    return awaitReply(openReplies.remove());
   }
 
   private RecoveryReply sendRequest(
       boolean stopsShard, @Nullable RecoveryChange change, List<GroupId> ids) {
-    return sendRequest(
-        requestId ->
-            new RecoveryRequest(requestId, index, stopsShard, change, Long.MAX_VALUE, ids));
+    return awaitReply(startRequest(stopsShard, change, ids));
   }
 
-  private RecoveryReply sendRequest(LongFunction<RecoveryRequest> requestFactory) {
-    return awaitReply(client.sendRecoveryRequest(index, requestFactory));
+  private CompletableFuture<RecoveryReply> startRequest(
+      boolean stopsShard, @Nullable RecoveryChange change, List<GroupId> ids) {
+    return client.sendRecoveryRequest(
+        index,
+        requestId ->
+            new RecoveryRequest(requestId, index, stopsShard, change, Long.MAX_VALUE, ids));
   }
 
   private static RecoveryReply awaitReply(CompletableFuture<RecoveryReply> reply) {

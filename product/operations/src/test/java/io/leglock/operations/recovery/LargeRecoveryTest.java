@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.participant.ledger.EntryType;
 import io.leglock.participant.ledger.LockTerms;
+import io.leglock.protocol.group.AbortCode;
+import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.RecoveryChange;
@@ -85,6 +89,35 @@ class LargeRecoveryTest {
 
     assertThat(cluster.shards.get(0).readState().controls().halts())
         .hasSize(otherShard == 0 ? 10_000 : 5_000);
+  }
+
+  @Test
+  void readsABatchBackOnlyIfOneOfItsGroupsAddsNoOutcome() {
+    RecoveryFixture cluster = new RecoveryFixture(root);
+    AtomicInteger readIdCount = new AtomicInteger();
+    ShardClient shard =
+        new ShardClient(
+            (index, requestFactory) -> {
+              readIdCount.addAndGet(requestFactory.apply(2).ids().size());
+              return cluster.shards.get(0).client().sendRecoveryRequest(index, requestFactory);
+            },
+            0);
+    shard.stopShard();
+    Outcome abort = Outcome.ofAbort(AbortReason.of(AbortCode.REASON_LOST));
+    List<FinalGroup> groups =
+        IntStream.range(0, 1_000)
+            .mapToObj(
+                sequence -> new FinalGroup(sequence, createGroup("g" + sequence, 0, 0), abort))
+            .toList();
+
+    assertThat(shard.writeOutcomes(groups.subList(0, 999))).isEmpty();
+    assertThat(readIdCount).hasValue(1);
+
+    Group first = groups.get(0).group();
+    FinalGroup repeated =
+        new FinalGroup(1_000, first, Outcome.ofCommit(RecoveryFixture.listFills(first, 0)));
+    assertThat(shard.writeOutcomes(List.of(groups.get(999), repeated))).containsExactly(repeated);
+    assertThat(cluster.listOutcomes()).hasSize(groups.size());
   }
 
   private static RecoveryChange createHalts(int firstAccount, int endAccount) {
