@@ -105,3 +105,31 @@ The largest run, with a lost zone, was conditional on this one, and has not been
 ## Are the refusals the loss?
 
 **The question for separate machines.** Do the leaders' refusals cause the loss on 100 machines, or only report it? And do six nodes, with one shard each, commit more than three?
+
+**They mostly report it, and six nodes commit far more.** The 86 machines were six nodes and the hot venue with 8 cores each, 39 venues with 2, six gateways with 4, and 32 load hosts with 2.
+The build was 7b80475f or shortly before. First `full-size` ran without faults for 60 s, and a temporary switch changed the rules every 4 s. A cell is percent committed; aborted; refused,
+in three or four periods. Periods of one rule differ by up to 40 points on three nodes, so only the columns' difference is certain. Every audit passed.
+
+| Rule | 3 nodes, 6 shards | 6 nodes, 6 shards on 3 lanes | 3 nodes, 3 shards |
+|---|---|---|---|
+| The product's | 34; 19; 50 | 88; 9; 3 | 48; 9; 44 |
+| No `VENUE_SLOW` | 54; 33; 11 | 86; 10; 3 | 45; 11; 43 |
+| No rate limit or shedding | 55; 28; 17 | 86; 13; 1 | 50; 33; 7 |
+| Neither | 54; 38; 10 | 90; 10; 0 | 55; 35; 11 |
+| 15 ms more between the writes of clients and gateways | 43; 27; 28 | 87; 11; 3 | 51; 7; 55 |
+| The whole run: committed; p50 / p99 in ms | 47.2; 245 / 878 | 87.4; 130 / 476 | 49.7; 217 / 1,065 |
+| Stolen cores of each node's 8 | 1.7 to 4.2 | 0.4 to 1.9 | 1.7 to 4.8 |
+| One log entry, mean ms | 32 | 10 | 20 |
+
+Then, with the faults, the default six shards and 30 s: six nodes committed **81.8%** at 166 / 813 ms, and three nodes **32.3%** at 247 / 1,031 ms. Both audits passed.
+The skeleton on three nodes committed 72%, with 4.2 cores stolen from one of them. Its run on six is void, because its hosts did not start together. Two more runs did not start, through errors in our switch and our script.
+
+- **Three of these hosts cannot carry 150,000 groups/s.** Each replicates every group, and leads a third. Six nodes halve both.
+- **A slow node does make its venues look slow.** `VENUE_SLOW` is the first cause of refusals with six shards on three nodes, while the venues' hosts are idle. Without it, aborts replace about half of those refusals.
+  The rest may be a gain of up to 20 points on a saturated node, and is none in the other two layouts. We kept the rule, which spares the other venues' liquidity when one really is slow.
+- **Three shards are no better.** A leader takes 20 to 25 µs for each group on these hosts, so 50,000 groups/s fill its thread, and the gateways shed. The default stays at six. The earlier 64.5% was a run with quiet hosts.
+- **Not changed:** a client still stays with a gateway that is only slow.
+
+## The final runs
+
+**The question for separate machines.** On 100 machines, what do 3, 6 and 9 nodes commit of `full-size`, beside the skeleton? And does its audit hold on 500, through the loss of a zone?
