@@ -7,6 +7,7 @@ import io.leglock.consensus.log.LogSummary;
 import io.leglock.consensus.raft.PeerMessage.Probe;
 import io.leglock.consensus.raft.PeerMessage.ProbeReply;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,13 @@ final class ProbeExchange {
   /** Returns the group's state at this node's last removal, which prevents a second bootstrap. */
   @Nullable LogSummary getTombstone() {
     return tombstone;
+  }
+
+  /** On the old disk of a former sole voter, neither the log nor the config names a successor. */
+  boolean isWaitingForPlacement() {
+    return probe.isProbing()
+        && !machine.hasCurrentPlacement()
+        && summarizeLog().listVoters().equals(Set.of(context.getNode()));
   }
 
   void sendProbesIfDue(List<Integer> desiredNodes) {

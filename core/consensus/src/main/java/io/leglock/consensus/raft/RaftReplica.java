@@ -9,7 +9,6 @@ import io.leglock.consensus.log.Entry;
 import io.leglock.consensus.log.EntryBuffer;
 import io.leglock.consensus.log.LogPosition;
 import io.leglock.consensus.log.LogSummary;
-import io.leglock.consensus.log.Membership;
 import io.leglock.consensus.log.ShardLog;
 import io.leglock.consensus.log.StoredShard;
 import io.leglock.consensus.raft.PeerMessage.Append;
@@ -27,7 +26,6 @@ import io.leglock.consensus.raft.PeerMessage.VoteRequest;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.ShardStatus;
-import io.leglock.protocol.cluster.ShardStop;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -48,13 +46,11 @@ final class RaftReplica implements Replica {
   private final RaftCore core;
   private final Election election;
   private final ProbeExchange exchange;
+  private final Followership followership;
+  private final ReplicaStatusReader statusReader;
   private final HeldStopRecords heldStopRecords = new HeldStopRecords();
   private List<Integer> desiredNodes;
   private @Nullable Leadership leadership;
-  private @Nullable SnapshotTransfer incomingSnapshot;
-
-  /** That of the last snapshot received, which outlasts the sender's leadership. */
-  private @Nullable Membership offeredMembership;
 
   /** Set from a clean stop on, after which the replica takes no part in Raft. */
   private @Nullable StopExchange stopExchange;
@@ -64,9 +60,6 @@ final class RaftReplica implements Replica {
 
   private boolean isStopped;
   private boolean isRemoved;
-
-  /** Describes a leader that only a rollback allows. The replica is silent until a restart. */
-  private @Nullable String leaderConflict;
 
   RaftReplica(
       ConsensusContext context,
@@ -101,6 +94,10 @@ final class RaftReplica implements Replica {
     election = new Election(context, core, probe, entries, sender, log, health, machine);
     exchange =
         new ProbeExchange(context, core, probe, entries, sender, machine, stored.getTombstone());
+    followership = new Followership(context, core, entries, sender, log, applier, election);
+    statusReader =
+        new ReplicaStatusReader(
+            shard, context.getNode(), core, applier, probe, exchange, followership);
   }
 
   @Override
@@ -202,23 +199,7 @@ final class RaftReplica implements Replica {
 
   @Override
   public ShardStatus getStatus() {
-    ShardStatus status =
-        new ShardStatus(
-                shard,
-                context.getNode(),
-                core.getLeaderNode(),
-                core.getTerm(),
-                applier.getAppliedIndex(),
-                core.getCommittedMembership().voters(),
-                findWaitReason(),
-                /* unverifiedVenues= */ List.of(),
-                /* stop= */ null,
-                List.of())
-            .withLatestMembers(core.getEffectiveMembership().listMembers());
-    String dataLoss = findDataLoss();
-    return dataLoss == null
-        ? status
-        : status.withStop(new ShardStop(ShardStop.Cause.DATA_LOST, dataLoss));
+    return statusReader.readStatus(desiredNodes);
   }
 
   /** Sends the new entries, and the replies whose records are now durable. */
@@ -231,10 +212,7 @@ final class RaftReplica implements Replica {
   }
 
   Set<Integer> listKnownVoters() {
-    LogSummary own = exchange.summarizeLog();
-    return offeredMembership != null && offeredMembership.index() > own.effective().index()
-        ? Set.copyOf(offeredMembership.voters())
-        : own.listVoters();
+    return followership.listKnownVoters(exchange.summarizeLog());
   }
 
   int getShard() {
@@ -249,7 +227,7 @@ final class RaftReplica implements Replica {
   void beginStop() {
     if (stopExchange == null) {
       core.becomeFollower(core.getTerm());
-      incomingSnapshot = null;
+      followership.discardSnapshot();
       stopExchange =
           new StopExchange(
               context.getNode(),
@@ -357,8 +335,8 @@ final class RaftReplica implements Replica {
       return Actor.NO_DEADLINE;
     }
     applier.applyEntries(core.getCommitIndex(), core.isLeader() ? core.getTerm() : 0);
-    if (incomingSnapshot != null) {
-      continueInstall(incomingSnapshot);
+    if (followership.tryInstallSnapshot()) {
+      updateCompleteness();
     }
     if (!probe.hasReachedMinLogPosition()) {
       boolean wasLogLost = probe.isLogLost();
@@ -398,7 +376,7 @@ final class RaftReplica implements Replica {
   }
 
   private boolean isSilent() {
-    return isStopped || leaderConflict != null || stopExchange != null;
+    return isStopped || followership.getLeaderConflict() != null || stopExchange != null;
   }
 
   /** Returns whether this replica takes part in Raft, and its log covers all its promises. */
@@ -431,18 +409,14 @@ final class RaftReplica implements Replica {
       heldStopRecords.onRaftMessage(node);
     }
     if (message instanceof Append append) {
-      onAppend(node, append);
+      followership.onAppend(node, append);
     } else if (message instanceof AppendReply reply) {
       FollowerLink link = acceptReply(node, reply.term());
       if (link != null) {
         link.onAppendReply(reply);
       }
     } else if (message instanceof Heartbeat heartbeat) {
-      if (followLeader(node, heartbeat.term())) {
-        core.acceptCommit(heartbeat.committed());
-        boolean isBusy = incomingSnapshot != null || log.hasDeferredActions();
-        sender.send(node, new HeartbeatReply(core.getTerm(), heartbeat.sequence(), isBusy));
-      }
+      followership.onHeartbeat(node, heartbeat);
     } else if (message instanceof HeartbeatReply reply) {
       FollowerLink link = acceptReply(node, reply.term());
       if (link != null) {
@@ -458,12 +432,8 @@ final class RaftReplica implements Replica {
       election.onVoteReply(node, reply, challenge == fence.getChallenge());
     } else if (message instanceof TimeoutNow request) {
       election.onTimeoutNow(request);
-    } else if (message instanceof SnapshotTransfer transfer
-        && followLeader(node, transfer.term())) {
-      // If the log has the snapshot's last entry, this commits it and no install is needed.
-      core.acceptCommit(transfer.image().position());
-      incomingSnapshot = transfer;
-      offeredMembership = transfer.image().membership();
+    } else if (message instanceof SnapshotTransfer transfer) {
+      followership.onSnapshot(node, transfer);
     }
   }
 
@@ -476,44 +446,6 @@ final class RaftReplica implements Replica {
     }
   }
 
-  private void onAppend(int node, Append append) {
-    if (!followLeader(node, append.term())
-        || log.isBacklogged()
-        || (incomingSnapshot != null && incomingSnapshot.term() == append.term())) {
-      return;
-    }
-    if (core.contradictsCommit(append)) {
-      recordLeaderConflict(WaitReasons.describeLostCommit(node, append.term()));
-      return;
-    }
-    boolean isAccepted = core.acceptEntries(append);
-    long index = isAccepted ? append.getLastIndex() : findRetryIndex(append.previous());
-    sender.send(node, new AppendReply(core.getTerm(), isAccepted, index, append.sequence()));
-  }
-
-  /**
-   * Returns the index after which the leader should continue, as the log lacks {@code previous}.
-   */
-  private long findRetryIndex(LogPosition previous) {
-    return previous.index() > entries.getLastIndex()
-        ? entries.getLastIndex()
-        : core.getCommitIndex();
-  }
-
-  /** Follows {@code node}, or returns false if {@code term} has ended or has another leader. */
-  private boolean followLeader(int node, int term) {
-    if (core.hasOtherLeader(node, term)) {
-      recordLeaderConflict(WaitReasons.describeTwoLeaders(core.getLeaderNode(), node, term));
-      return false;
-    }
-    if (!core.followLeader(node, term)) {
-      sender.send(node, new HeartbeatReply(core.getTerm(), 0, true));
-      return false;
-    }
-    election.onLeaderContact();
-    return true;
-  }
-
   /**
    * Adopts a higher {@code term}, and returns the link to {@code node} if this replica leads it.
    */
@@ -522,27 +454,6 @@ final class RaftReplica implements Replica {
       core.becomeFollower(term);
     }
     return term == core.getTerm() ? findLink(node) : null;
-  }
-
-  private void recordLeaderConflict(String description) {
-    leaderConflict = description;
-    context.metrics().countEvent("raft_leader_conflict");
-    core.becomeFollower(core.getTerm());
-  }
-
-  private void continueInstall(SnapshotTransfer transfer) {
-    int leaderNode = core.getLeaderNode();
-    LogPosition position = transfer.image().position();
-    if (transfer.term() != core.getTerm()
-        || leaderNode < 0
-        || position.index() <= core.getCommitIndex()) {
-      incomingSnapshot = null;
-    } else if (applier.tryInstallSnapshot(transfer.image(), leaderNode)) {
-      incomingSnapshot = null;
-      core.onSnapshotInstalled(transfer.image());
-      updateCompleteness();
-      context.metrics().countEvent("raft_snapshot_installed");
-    }
   }
 
   private void onProbeReply(int node, ProbeReply reply) {
@@ -571,7 +482,7 @@ final class RaftReplica implements Replica {
   }
 
   private void evaluateProbe() {
-    if (isWaitingForPlacement()) {
+    if (exchange.isWaitingForPlacement()) {
       return;
     }
     boolean wasProbing = probe.isProbing();
@@ -592,43 +503,6 @@ final class RaftReplica implements Replica {
       }
       election.dropLeader(desiredNodes);
     }
-  }
-
-  /** On the old disk of a former sole voter, neither the log nor the config names a successor. */
-  private boolean isWaitingForPlacement() {
-    return probe.isProbing()
-        && !machine.hasCurrentPlacement()
-        && exchange.summarizeLog().listVoters().equals(Set.of(context.getNode()));
-  }
-
-  private @Nullable String findDataLoss() {
-    if (leaderConflict != null || probe.hasReachedMinLogPosition() || core.getLeaderNode() >= 0) {
-      return leaderConflict;
-    }
-    // A reply can show the loss after earlier replies, from old disks, have given a minimum
-    // position.
-    Set<Integer> lostNodes = probe.findUnrecoverableNodes(exchange.summarizeLog(), desiredNodes);
-    return lostNodes.isEmpty() ? null : WaitReasons.describeLostLogs(lostNodes);
-  }
-
-  private @Nullable String findWaitReason() {
-    if (isWaitingForPlacement()) {
-      return WaitReasons.CONFIRMING_PLACEMENT;
-    }
-    if (probe.hasEmptiedMajority(exchange.summarizeLog())) {
-      return WaitReasons.EMPTIED_MAJORITY;
-    }
-    if (probe.isProbing()) {
-      return WaitReasons.describeProbe(
-          probe.findMissingNodes(exchange.summarizeLog(), desiredNodes));
-    } else if (!core.isVoter(context.getNode())) {
-      return WaitReasons.NOT_A_VOTER;
-    } else if (core.getLeaderNode() < 0) {
-      return WaitReasons.describeNoLeader(core.getEffectiveMembership());
-    }
-    return probe.hasReachedMinLogPosition() && incomingSnapshot == null
-        ? null
-        : WaitReasons.CATCHING_UP;
   }
 
   private @Nullable Leadership getLeadership() {
