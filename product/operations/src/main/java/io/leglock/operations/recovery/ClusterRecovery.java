@@ -50,7 +50,7 @@ public record ClusterRecovery(
   /**
    * What the pages of one shard's inputs share.
    *
-   * @param renumberedKeys the {@link #computeIncarnationKey} of each group that {@link #loadBackup}
+   * @param renumberedKeys the {@link #computeInstanceKey} of each group that {@link #loadBackup}
    *     wrote under another sequence number
    * @param keptOpenGroups collects the groups that are left to the protocol
    */
@@ -237,7 +237,7 @@ public record ClusterRecovery(
             if (isSequenceReused(shard, owners, group)) {
               if (!group.mayLackLegs()) {
                 load.renumberedKeys()
-                    .add(computeIncarnationKey(id, sequence, group.outcome().isCommitted()));
+                    .add(computeInstanceKey(id, sequence, group.outcome().isCommitted()));
               }
               sequence =
                   restored.findSequence(id).orElseGet(load.unusedSequence()::getAndIncrement);
@@ -252,18 +252,18 @@ public record ClusterRecovery(
         });
   }
 
-  private static long computeIncarnationKey(GroupId id, long sequence, boolean isCommitted) {
+  private static long computeInstanceKey(GroupId id, long sequence, boolean isCommitted) {
     return id.computeSeededHash() + 2 * sequence + (isCommitted ? 1 : 0);
   }
 
   /** Returns whether the ledgers agree with a renumbered group of the backup, by its old number. */
-  private static boolean isRenumberedIncarnation(
+  private static boolean isRenumberedInstance(
       ShardLoad load, GroupRestoreInputs inputs, FinalGroup rebuilt) {
     LongHashSet keys = load.renumberedKeys();
     GroupId id = inputs.getId();
     long sequence = inputs.getSequence();
-    return keys.contains(computeIncarnationKey(id, sequence, rebuilt.outcome().isCommitted()))
-        || (inputs.isUndecided() && keys.contains(computeIncarnationKey(id, sequence, true)));
+    return keys.contains(computeInstanceKey(id, sequence, rebuilt.outcome().isCommitted()))
+        || (inputs.isUndecided() && keys.contains(computeInstanceKey(id, sequence, true)));
   }
 
   /** A halt or a skip uses sequence numbers too, and leaves only a tombstone or a watermark. */
@@ -300,24 +300,23 @@ public record ClusterRecovery(
     }
   }
 
-  /** Returns the IDs of those incarnations that the shard has archived under another number. */
+  /** Returns the IDs of those instances that the shard has archived under another number. */
   private static Set<GroupId> addLoggedGroups(
       ShardClient shard, List<GroupRestoreInputs> inputsPage) {
-    Map<GroupId, List<GroupRestoreInputs>> incarnationsById =
+    Map<GroupId, List<GroupRestoreInputs>> instancesById =
         inputsPage.stream()
             .filter(inputs -> inputs.stored == null)
             .collect(Collectors.groupingBy(GroupRestoreInputs::getId));
     List<FinalGroup> openGroups = new ArrayList<>();
     Set<GroupId> archivedIds = new HashSet<>();
     shard.readGroups(
-        List.copyOf(incarnationsById.keySet()),
+        List.copyOf(instancesById.keySet()),
         reply -> {
           openGroups.addAll(reply.openGroups());
           reply.groups().forEach(group -> archivedIds.add(group.group().id()));
         });
     for (FinalGroup open : openGroups) {
-      for (GroupRestoreInputs inputs :
-          incarnationsById.getOrDefault(open.group().id(), List.of())) {
+      for (GroupRestoreInputs inputs : instancesById.getOrDefault(open.group().id(), List.of())) {
         if (inputs.getSequence() == open.sequence()) {
           inputs.logged = open;
         }
@@ -368,11 +367,11 @@ public record ClusterRecovery(
       ShardLoad load, List<GroupRestoreInputs> inputsPage, Set<Integer> lackingVenues) {
     ShardClient shard = load.shard();
     Set<GroupId> archivedIds = addLoggedGroups(shard, inputsPage);
-    Map<Long, List<GroupRestoreInputs>> incarnationsBySequence =
+    Map<Long, List<GroupRestoreInputs>> instancesBySequence =
         inputsPage.stream().collect(Collectors.groupingBy(GroupRestoreInputs::getSequence));
     List<FinalGroup> rebuiltGroups = new ArrayList<>();
     List<FinalGroup> unsettledGroups = new ArrayList<>();
-    Set<FinalGroup> renumberedIncarnations = new HashSet<>();
+    Set<FinalGroup> renumberedInstances = new HashSet<>();
     for (GroupRestoreInputs inputs : inputsPage) {
       if (mustStayOpen(inputs)) {
         load.keptOpenGroups().add(inputs);
@@ -387,7 +386,7 @@ public record ClusterRecovery(
           rebuilt != null
               && inputs.stored == null
               && archivedIds.contains(inputs.getId())
-              && isRenumberedIncarnation(load, inputs, rebuilt);
+              && isRenumberedInstance(load, inputs, rebuilt);
       if (isRenumbered) {
         reporter.accept(
             inputs.getId(),
@@ -399,7 +398,7 @@ public record ClusterRecovery(
           && needsOtherSequence(
               load,
               inputs,
-              incarnationsBySequence.getOrDefault(rebuilt.sequence(), List.of()),
+              instancesBySequence.getOrDefault(rebuilt.sequence(), List.of()),
               archivedIds.contains(inputs.getId()))) {
         // A replay gives a venue only one group of each sequence number. Under its new number, or
         // the one that `loadBackup` gave it, these ledgers would record the group again.
@@ -408,7 +407,7 @@ public record ClusterRecovery(
                 load.unusedSequence().getAndIncrement(), rebuilt.group(), rebuilt.outcome());
         rebuiltGroups.add(renumbered);
         if (isRenumbered) {
-          renumberedIncarnations.add(renumbered);
+          renumberedInstances.add(renumbered);
         } else {
           reportUnknownFields(shard, inputs, renumbered, true);
         }
@@ -428,7 +427,7 @@ public record ClusterRecovery(
       }
       FinalGroup group = Objects.requireNonNull(inputs.stored);
       if (isRenumbered) {
-        renumberedIncarnations.add(group);
+        renumberedInstances.add(group);
       } else {
         reportUnknownFields(shard, inputs, group, isChanged);
       }
@@ -446,17 +445,17 @@ public record ClusterRecovery(
     }
     List<FinalGroup> repeatedGroups = shard.writeOutcomes(rebuiltGroups);
     repeatedGroups.stream()
-        .filter(group -> !renumberedIncarnations.contains(group))
+        .filter(group -> !renumberedInstances.contains(group))
         .forEach(this::reportRepeatedId);
     Set<FinalGroup> unstoredGroups = new HashSet<>(repeatedGroups);
-    for (List<GroupRestoreInputs> incarnations : incarnationsBySequence.values()) {
-      for (GroupRestoreInputs incarnation : incarnations) {
-        FinalGroup group = incarnation.stored == null ? incarnation.logged : incarnation.stored;
+    for (List<GroupRestoreInputs> instances : instancesBySequence.values()) {
+      for (GroupRestoreInputs instance : instances) {
+        FinalGroup group = instance.stored == null ? instance.logged : instance.stored;
         if (group != null && group.outcome().isCommitted() && !unstoredGroups.contains(group)) {
           group.group().listVenues().stream()
-              .filter(venue -> !incarnation.eventsByVenue.containsKey(venue))
-              .filter(venue -> isSequenceTaken(shard, venue, group.sequence(), incarnations))
-              .forEach(venue -> ledgers.reportConflict(venue, incarnation.getId()));
+              .filter(venue -> !instance.eventsByVenue.containsKey(venue))
+              .filter(venue -> isSequenceTaken(shard, venue, group.sequence(), instances))
+              .forEach(venue -> ledgers.reportConflict(venue, instance.getId()));
         }
       }
     }
@@ -470,12 +469,12 @@ public record ClusterRecovery(
   private static boolean needsOtherSequence(
       ShardLoad load,
       GroupRestoreInputs inputs,
-      List<GroupRestoreInputs> incarnations,
+      List<GroupRestoreInputs> instances,
       boolean isIdArchived) {
     GroupId openId = load.openIdBySequence().get(inputs.getSequence());
     return openId != null
         ? !openId.equals(inputs.getId())
-        : incarnations.stream()
+        : instances.stream()
             .filter(other -> !other.getId().equals(inputs.getId()))
             .anyMatch(other -> other.stored != null || isIdArchived);
   }
@@ -512,10 +511,9 @@ public record ClusterRecovery(
 
   /** Returns whether {@code venue} would ignore or misapply a replay of {@code sequence}. */
   private boolean isSequenceTaken(
-      ShardClient shard, int venue, long sequence, List<GroupRestoreInputs> incarnations) {
+      ShardClient shard, int venue, long sequence, List<GroupRestoreInputs> instances) {
     return ledgers.hasClosedSequence(venue, shard.index(), sequence)
-        || incarnations.stream()
-            .anyMatch(incarnation -> incarnation.eventsByVenue.containsKey(venue));
+        || instances.stream().anyMatch(instance -> instance.eventsByVenue.containsKey(venue));
   }
 
   private void reportRepeatedId(FinalGroup group) {

@@ -24,13 +24,13 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What a shard and the ledgers have of one incarnation of a group. */
+/** What a shard and the ledgers have of one instance of a group. */
 final class GroupRestoreInputs {
   final SortedMap<Integer, List<LedgerEvent>> eventsByVenue = new TreeMap<>();
   @Nullable FinalGroup stored;
 
   /**
-   * The incarnation as in {@link RecoveryReply#openGroups}, if the shard has it without an outcome.
+   * The instance as in {@link RecoveryReply#openGroups}, if the shard has it without an outcome.
    */
   @Nullable FinalGroup logged;
 
@@ -152,7 +152,7 @@ final class GroupRestoreInputs {
         outcome.withProvenance(new Provenance(decidedAtMs, known.getSubmitter())));
   }
 
-  /** After a rollback, an incarnation with other legs can have the same ID and sequence number. */
+  /** After a rollback, an instance with other legs can have the same ID and sequence number. */
   private boolean hasOrdersOf(Group group) {
     return group.listVenues().containsAll(listMissingVenues())
         && listLastEvents().stream()

@@ -50,7 +50,7 @@ final class RestoreInputSpool implements AutoCloseable {
   private record Entry(int rank, long sequence, byte[] bytes) {}
 
   /** Inputs from before and after a rollback can give one sequence number to two groups. */
-  private record IncarnationKey(long sequence, GroupId id) {}
+  private record InstanceKey(long sequence, GroupId id) {}
 
   void addEvent(LedgerEvent event) {
     Encoder entry =
@@ -126,18 +126,18 @@ final class RestoreInputSpool implements AutoCloseable {
       }
     }
     entries.sort(Comparator.comparingInt(Entry::rank));
-    Map<IncarnationKey, GroupRestoreInputs> inputsByIncarnation = new LinkedHashMap<>();
+    Map<InstanceKey, GroupRestoreInputs> inputsByInstance = new LinkedHashMap<>();
     for (Entry entry : entries) {
       readEntry(
           new Decoder(entry.bytes),
           shard,
           entry.sequence,
           id ->
-              inputsByIncarnation.computeIfAbsent(
-                  new IncarnationKey(entry.sequence, id),
+              inputsByInstance.computeIfAbsent(
+                  new InstanceKey(entry.sequence, id),
                   unused -> new GroupRestoreInputs(entry.sequence, id)));
     }
-    return inputsByIncarnation.values().stream()
+    return inputsByInstance.values().stream()
         .sorted(Comparator.comparingLong(GroupRestoreInputs::getSequence))
         .toList();
   }

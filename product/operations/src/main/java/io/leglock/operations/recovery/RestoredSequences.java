@@ -22,27 +22,27 @@ final class RestoredSequences {
   }
 
   /**
-   * Only a restored execution lists no venues. It is of another incarnation of the ID if any other
+   * Only a restored execution lists no venues. It is of another instance of the ID if any other
    * event has its sequence number.
    */
   void readLedgers(LedgerSet ledgers, int shard) {
     if (sequencesByIdHash.isEmpty()) {
       return;
     }
-    LongHashSet otherIncarnationKeys = new LongHashSet();
+    LongHashSet otherInstanceKeys = new LongHashSet();
     readCandidateEvents(
         ledgers,
         shard,
         event -> {
           if (!event.venues().isEmpty()) {
-            otherIncarnationKeys.add(computeIncarnationKey(event));
+            otherInstanceKeys.add(computeInstanceKey(event));
           }
         });
     readCandidateEvents(
         ledgers,
         shard,
         event -> {
-          if (!otherIncarnationKeys.contains(computeIncarnationKey(event))) {
+          if (!otherInstanceKeys.contains(computeInstanceKey(event))) {
             sequencesByIdHash.put(event.order().id().computeSeededHash(), event.sequence());
           }
         });
@@ -62,7 +62,7 @@ final class RestoredSequences {
     }
   }
 
-  private static long computeIncarnationKey(LedgerEvent event) {
+  private static long computeInstanceKey(LedgerEvent event) {
     return event.order().id().computeSeededHash() + event.sequence();
   }
 

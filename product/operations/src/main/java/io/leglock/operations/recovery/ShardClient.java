@@ -121,7 +121,7 @@ public record ShardClient(Sender client, int index) {
 
   /**
    * Writes {@code groups}, and reads them back unless each has added an outcome. Returns those
-   * whose ID the shard has for another incarnation, and throws if one is missing.
+   * whose ID the shard has for another instance, and throws if one is missing.
    */
   List<FinalGroup> writeOutcomes(List<FinalGroup> groups) {
     if (groups.isEmpty()) {
@@ -157,15 +157,15 @@ public record ShardClient(Sender client, int index) {
         throw new ClusterException(
             "shard %d did not store group \"%s\": repeat the command".formatted(index, id.text()));
       }
-      if (stored == null || isOtherIncarnation(stored, group)) {
+      if (stored == null || isOtherInstance(stored, group)) {
         repeatedGroups.add(group);
       }
     }
     return repeatedGroups;
   }
 
-  /** After a rollback of the venues too, another incarnation can have the same sequence number. */
-  private static boolean isOtherIncarnation(FinalGroup stored, FinalGroup group) {
+  /** After a rollback of the venues too, another instance can have the same sequence number. */
+  private static boolean isOtherInstance(FinalGroup stored, FinalGroup group) {
     return (stored.sequence() == group.sequence()
             && (stored.isRebuilt()
                 || group.isRebuilt()

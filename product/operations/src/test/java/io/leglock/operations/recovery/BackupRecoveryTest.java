@@ -102,10 +102,10 @@ class BackupRecoveryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void keepsTheSequenceUnderWhichAnEarlierRecoveryRestoredAGroup(boolean hasAbortedIncarnation)
+  void keepsTheSequenceUnderWhichAnEarlierRecoveryRestoredAGroup(boolean hasAbortedInstance)
       throws IOException {
     source.commitGroup(0, GROUP);
-    if (hasAbortedIncarnation) {
+    if (hasAbortedInstance) {
       target.appendLock(0, 2, GROUP, EntryType.RELEASED);
     }
     for (int venue : GROUP.listVenues()) {
@@ -122,11 +122,11 @@ class BackupRecoveryTest {
     target.recoverShards(source.saveBackup());
 
     assertThat(target.listOutcomes()).extracting(FinalGroup::sequence).containsExactly(1L);
-    assertThat(target.listDifferences()).hasSize(hasAbortedIncarnation ? 1 : 0);
+    assertThat(target.listDifferences()).hasSize(hasAbortedInstance ? 1 : 0);
   }
 
   @Test
-  void takesNoSequenceFromTheRestoredExecutionOfAnotherIncarnation() throws IOException {
+  void takesNoSequenceFromTheRestoredExecutionOfAnotherInstance() throws IOException {
     source.commitGroup(0, GROUP);
     LockTerms terms = RecoveryFixture.createTerms(GROUP, 0);
     target.getLedger(0).appendKey(EntryType.TOMBSTONE, 0, 0);

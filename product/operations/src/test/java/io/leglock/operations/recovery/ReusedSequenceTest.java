@@ -173,7 +173,7 @@ class ReusedSequenceTest {
   }
 
   @Test
-  void reportsNoSecondIncarnationOfARenumberedGroupOfTheBackup() throws IOException {
+  void reportsNoSecondInstanceOfARenumberedGroupOfTheBackup() throws IOException {
     Backup backup = saveBackup();
     cluster.appendLock(2, 0, createGroup("aborted", 2, 2), EntryType.RELEASED);
 
@@ -192,7 +192,7 @@ class ReusedSequenceTest {
   @ExpectedToFail(
       value = "journal/bugs/false-ran-twice-finding.md: only the backup links the two numbers",
       withExceptions = AssertionError.class)
-  void reportsNoSecondIncarnationOfAGroupThatAnEarlierRecoveryRenumbered() throws IOException {
+  void reportsNoSecondInstanceOfAGroupThatAnEarlierRecoveryRenumbered() throws IOException {
     Backup backup = saveBackup();
     cluster.appendLock(2, 0, createGroup("aborted", 2, 2), EntryType.RELEASED);
     var unusedRefusal = catchThrowable(() -> cluster.recoverShards(backup, 0));

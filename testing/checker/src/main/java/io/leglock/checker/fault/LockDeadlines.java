@@ -64,7 +64,7 @@ public final class LockDeadlines {
       GroupRecords group, List<OrderLeg> legs, VenueLock lock, long firstReservedMicros) {
     long contactMicros =
         firstReservedMicros + settings.resolveTtlMicros(lock.venue(), lock.ttlMs());
-    // An old disk may have lost the lock's first final event, so nothing before it is evidence.
+    // An old disk may have lost the lock's first final event, so nothing before it counts.
     for (Fault fault : listRestarts(lock.venue())) {
       if (fault.kind() == Fault.Kind.DISK_LOSS
           && overlapsInterval(fault, lock.startMicros(), lock.endMicros())) {

@@ -33,7 +33,7 @@ public record GroupRecords(GroupKey key, List<Request> requests, List<VenueEvent
   /**
    * Returns when a venue or a client first saw that the group had begun, or {@link Fault#NEVER}.
    */
-  public long findFirstEvidenceMicros() {
+  public long findFirstObservedMicros() {
     Request answer = findEarliestRequest(Request::showsStart, Request::answeredMicros);
     long micros = answer == null ? Fault.NEVER : answer.answeredMicros();
     for (VenueEvent event : events) {

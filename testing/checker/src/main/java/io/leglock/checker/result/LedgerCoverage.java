@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The evidence, by venue index, of whether each ledger is whole. */
+/** Shows, by venue index, whether each ledger is whole. */
 public record LedgerCoverage(Map<Integer, Extent> extentsByVenue) {
   /** What one ledger has, and what it should have. */
   @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)

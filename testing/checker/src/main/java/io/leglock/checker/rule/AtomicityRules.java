@@ -29,7 +29,7 @@ final class AtomicityRules {
   List<OrderLeg> checkGroup(GroupRecords group, List<VenueLock> locks, Findings findings) {
     List<List<OrderLeg>> candidates = listCandidateLegs(group);
     if (candidates.isEmpty()) {
-      if (group.findFirstEvidenceMicros() != Fault.NEVER) {
+      if (group.findFirstObservedMicros() != Fault.NEVER) {
         findings.add(Rule.UNSENT_GROUP, "no history has a submission of this group");
       }
       return List.of();

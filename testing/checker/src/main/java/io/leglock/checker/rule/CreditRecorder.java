@@ -41,7 +41,7 @@ final class CreditRecorder {
       return;
     }
     BigDecimal notional = sumExecutions(group.events());
-    long startMicros = group.findFirstEvidenceMicros();
+    long startMicros = group.findFirstObservedMicros();
     LocalDate date = notional.signum() == 0 ? null : findDate(group, startMicros);
     if (date == null) {
       return;

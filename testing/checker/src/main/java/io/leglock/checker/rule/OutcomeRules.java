@@ -18,8 +18,7 @@ import java.util.stream.Collectors;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * P2 and P4: a group has one incarnation and one outcome, which equals the ledgers and stays
- * visible.
+ * P2 and P4: a group has one instance and one outcome, which equals the ledgers and stays visible.
  */
 final class OutcomeRules {
   private final long toleranceMicros;
@@ -29,7 +28,7 @@ final class OutcomeRules {
   }
 
   void checkGroup(GroupRecords group, List<OrderLeg> legs, Findings findings) {
-    checkSingleIncarnation(group.events(), findings);
+    checkSingleInstance(group.events(), findings);
     checkConflicts(group, legs, findings);
     Request outcome = group.findFirstOutcome();
     if (outcome != null) {
@@ -40,7 +39,7 @@ final class OutcomeRules {
     }
   }
 
-  private static void checkSingleIncarnation(List<VenueEvent> events, Findings findings) {
+  private static void checkSingleInstance(List<VenueEvent> events, Findings findings) {
     long reservedLegs = 0;
     VenueEvent firstEvent = null;
     for (VenueEvent event : events) {

@@ -32,24 +32,24 @@ final class QuorumRules {
         checkRead(request, shard, findings);
       }
     }
-    long evidenceMicros = group.findFirstEvidenceMicros();
-    if (evidenceMicros == Fault.NEVER) {
+    long observedMicros = group.findFirstObservedMicros();
+    if (observedMicros == Fault.NEVER) {
       return requestCount;
     }
     Request starter = group.findEarliestRequest(Request::mayHaveStartedGroup, Request::sentMicros);
     if (hasRefusal
-        && (starter == null || evidenceMicros + toleranceMicros < starter.sentMicros())) {
+        && (starter == null || observedMicros + toleranceMicros < starter.sentMicros())) {
       findings.add(
           Rule.REFUSED_BUT_STARTED,
           "the group had begun at "
-              + evidenceMicros
+              + observedMicros
               + ", but every submission sent by then was refused");
     } else if (starter != null
-        && losses.coversInterval(shard, starter.sentMicros(), evidenceMicros)) {
+        && losses.coversInterval(shard, starter.sentMicros(), observedMicros)) {
       findings.add(
           Rule.STARTED_WITHOUT_QUORUM,
           "the group was first sent at %d and had begun at %d, while its shard had no quorum"
-              .formatted(starter.sentMicros(), evidenceMicros));
+              .formatted(starter.sentMicros(), observedMicros));
     }
     return requestCount;
   }

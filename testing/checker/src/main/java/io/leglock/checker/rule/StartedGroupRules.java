@@ -53,7 +53,7 @@ final class StartedGroupRules {
 
   private void checkPending(
       GroupRecords group, int shard, List<OrderLeg> legs, Request request, Findings findings) {
-    long progressMicros = group.findFirstEvidenceMicros();
+    long progressMicros = group.findFirstObservedMicros();
     for (VenueEvent event : group.events()) {
       if (event.hostMicros() <= request.answeredMicros()) {
         progressMicros = Math.max(progressMicros, event.hostMicros());
@@ -111,6 +111,6 @@ final class StartedGroupRules {
         return true;
       }
     }
-    return group.findFirstEvidenceMicros() + toleranceMicros < request.sentMicros();
+    return group.findFirstObservedMicros() + toleranceMicros < request.sentMicros();
   }
 }

@@ -21,7 +21,7 @@ final class StreamRules {
         checkEvent(group, legs, request, findings);
       } else if (request.followedAccount() == group.key().account()
           && countEvents(group, request.client()) == 0
-          && group.findFirstEvidenceMicros() != Fault.NEVER) {
+          && group.findFirstObservedMicros() != Fault.NEVER) {
         findings.add(
             Rule.STREAM_MISSED,
             "the group began, but the stream of client %d lacks its outcome"

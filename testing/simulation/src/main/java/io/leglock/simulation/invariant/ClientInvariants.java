@@ -41,7 +41,7 @@ public final class ClientInvariants implements MessageObserver {
       return result ->
           history.checkGroup(
               result.outcome() == null,
-              Invariant.SINGLE_INCARNATION,
+              Invariant.SINGLE_INSTANCE,
               group,
               "an ID reused with other legs got an outcome");
     }
@@ -61,18 +61,18 @@ public final class ClientInvariants implements MessageObserver {
       }
       history.checkGroup(
           !result.replayed() || group.submitCount > 1,
-          Invariant.SINGLE_INCARNATION,
+          Invariant.SINGLE_INSTANCE,
           group,
           "the only submission was told that another began the group");
       if (result.outcome() != null && !result.replayed()) {
         history.checkGroup(
             ++group.originalResultCount == 1,
-            Invariant.SINGLE_INCARNATION,
+            Invariant.SINGLE_INSTANCE,
             group,
             "two submissions were each told that they began the group");
         history.checkGroup(
             result.tag().equals(tag),
-            Invariant.SINGLE_INCARNATION,
+            Invariant.SINGLE_INSTANCE,
             group,
             "began with the tag \"" + tag + "\", but its outcome has \"" + result.tag() + '"');
       }
@@ -188,7 +188,7 @@ public final class ClientInvariants implements MessageObserver {
           "reported before any replica archived it");
       history.checkGroup(
           outcome.getTag().isEmpty() || group.submittedTags.contains(outcome.getTag()),
-          Invariant.SINGLE_INCARNATION,
+          Invariant.SINGLE_INSTANCE,
           group,
           "no submission had the tag of its outcome");
       history.recordOutcome(group, outcome);

@@ -50,7 +50,7 @@ public final class History {
     GroupHistory group = getGroup(archived.group().id());
     if (recordIndex == archive.getPartitionSize(epochDay)) {
       checkGroup(
-          group.outcome == null, Invariant.SINGLE_INCARNATION, group, "archived at two positions");
+          group.outcome == null, Invariant.SINGLE_INSTANCE, group, "archived at two positions");
       checkGroup(
           entry.position() == archive.getSize(),
           Invariant.DURABILITY,
@@ -65,7 +65,7 @@ public final class History {
         "two replicas differ at an archive position");
     checkGroup(
         group.group.equals(archived.group()),
-        Invariant.SINGLE_INCARNATION,
+        Invariant.SINGLE_INSTANCE,
         group,
         "archived with other legs");
     bindKey(group, shard, archived.sequence());
@@ -140,7 +140,7 @@ public final class History {
     GroupHistory owner = groupsByKey.computeIfAbsent(key, unused -> group);
     checkGroup(
         owner == group && (group.key == null || group.key.equals(key)),
-        Invariant.SINGLE_INCARNATION,
+        Invariant.SINGLE_INSTANCE,
         group,
         "begun twice, or under another group's key");
     group.key = key;

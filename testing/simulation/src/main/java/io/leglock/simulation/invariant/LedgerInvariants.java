@@ -42,7 +42,7 @@ public final class LedgerInvariants {
         group.ledgerStates.get(venue) == LockEvent.DISCARDED && event.event() == LockEvent.EXECUTED;
     history.checkGroup(
         !wasFinal || restoresDiscardedLock,
-        Invariant.SINGLE_INCARNATION,
+        Invariant.SINGLE_INSTANCE,
         group,
         "a ledger event follows a final one");
     group.ledgerStates.put(venue, event.event());
@@ -55,7 +55,7 @@ public final class LedgerInvariants {
             "reserved at a venue that has answered ABORT");
         history.checkGroup(
             group.reservedFills.put(venue, event.fills()) == null,
-            Invariant.SINGLE_INCARNATION,
+            Invariant.SINGLE_INSTANCE,
             group,
             "reserved twice at one venue");
         history.checkGroup(

@@ -5,7 +5,7 @@ public final class Violation extends RuntimeException {
   /** What the simulation checks. docs/simulation.md defines each. */
   public enum Invariant {
     ATOMICITY,
-    SINGLE_INCARNATION,
+    SINGLE_INSTANCE,
     FILLS,
     DURABILITY,
     DURABLE_THEN_SEND,
