@@ -55,6 +55,16 @@ class CreditLimitTest {
   }
 
   @Test
+  void asksRarelyOnceTheLimitIsUsedUp() {
+    assertThat(shards.tradeLots(0, 90)).isEqualTo(COMMITTED);
+    shards.sentMessages.clear();
+    for (int count = 0; count < 400; count++) {
+      assertThat(shards.tradeLots(1, 1)).isEqualTo(REFUSED);
+    }
+    assertThat(shards.sentMessages).as("a request and a reply for each peer, four times").hasSizeLessThanOrEqualTo(16);
+  }
+
+  @Test
   void commitsTheWholeLimitInTwoLargeGroups() {
     assertThat(shards.tradeLots(2, 91)).isEqualTo(REFUSED);
     assertThat(shards.tradeLots(2, 50)).isEqualTo(COMMITTED);

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class CreditExchange {
   private static final long REPLY_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long REPEAT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(2);
-  private static final long EXHAUSTED_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long MAX_WAIT_NS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_WAITER_COUNT = 8_192;
   private static final int REQUEST_COUNTER_BITS = 40;
@@ -59,10 +58,7 @@ final class CreditExchange {
   /** Passes {@code callback} null once {@code position} covers {@code amount}, or a refusal. */
   void awaitCredit(
       CreditPosition position, long amount, long deadlineNs, Consumer<@Nullable Refusal> callback) {
-    long unusedAmount =
-        lane.getNowNs() < position.exhaustedUntilNs
-            ? position.unusedAmount
-            : position.getLimit().maxAmount() - position.getUsedAmount();
+    long unusedAmount = position.estimateUnusedAmount(lane.getNowNs());
     if (amount > unusedAmount) {
       callback.accept(createRefusal(position, amount, unusedAmount));
       return;
@@ -185,8 +181,7 @@ final class CreditExchange {
       if (position.canCover(waiter.amount())) {
         lane.getMetrics().countEvent("credit_awaited");
       } else if (waiter.amount() > unusedAmount) {
-        position.unusedAmount = unusedAmount;
-        position.exhaustedUntilNs = lane.getNowNs() + EXHAUSTED_INTERVAL_NS;
+        position.recordExhaustion(unusedAmount, lane.getNowNs());
         refusal = createRefusal(position, waiter.amount(), unusedAmount);
       } else if (lane.getNowNs() >= waiter.deadlineNs()) {
         refusal = NO_TRANSFER;

@@ -1,5 +1,6 @@
 package io.leglock.coordinator.leader;
 
+import java.util.concurrent.TimeUnit;
 import io.leglock.coordinator.state.CreditTable;
 import io.leglock.coordinator.state.CreditTransfers;
 import io.leglock.protocol.credit.CreditEpoch;
@@ -12,6 +13,9 @@ import java.util.BitSet;
  * not applied.
  */
 final class CreditPosition {
+  private static final long MIN_EXHAUSTED_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long MAX_EXHAUSTED_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
   final long counterId;
   final int account;
   final int epochDay;
@@ -32,10 +36,10 @@ final class CreditPosition {
   /** The charges that are proposed and not refunded, and the estimates of undecided groups. */
   private long usedAmount;
 
-  /** Until {@link #exhaustedUntilNs}, a group above this amount is refused without a request. */
-  long unusedAmount;
-
-  long exhaustedUntilNs = Long.MIN_VALUE;
+  // What the shards together had not used at the last refusal, and for how long that is assumed.
+  private long lastUnusedAmount = Long.MIN_VALUE;
+  private long exhaustedIntervalNs;
+  private long exhaustedUntilNs = Long.MIN_VALUE;
 
   CreditPosition(
       CreditTable table, CreditLimit limit, int account, int epochDay, int shard, int shardCount) {
@@ -104,6 +108,22 @@ final class CreditPosition {
 
   void addUsedAmount(long amount) {
     usedAmount += amount;
+  }
+
+  /** Returns what the shards together may have unused, without asking them. */
+  long estimateUnusedAmount(long nowNs) {
+    return nowNs < exhaustedUntilNs ? lastUnusedAmount : limit.maxAmount() - usedAmount;
+  }
+
+  /** The interval grows while {@code unusedAmount} stays the same, so refusals cause few requests. */
+  void recordExhaustion(long unusedAmount, long nowNs) {
+    if (unusedAmount != lastUnusedAmount) {
+      exhaustedIntervalNs = MIN_EXHAUSTED_INTERVAL_NS;
+    } else if (nowNs >= exhaustedUntilNs) {
+      exhaustedIntervalNs = Math.min(MAX_EXHAUSTED_INTERVAL_NS, 4 * exhaustedIntervalNs);
+    }
+    lastUnusedAmount = unusedAmount;
+    exhaustedUntilNs = nowNs + exhaustedIntervalNs;
   }
 
   long getBalance() {
