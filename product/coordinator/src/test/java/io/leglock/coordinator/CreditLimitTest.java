@@ -61,7 +61,9 @@ class CreditLimitTest {
     for (int count = 0; count < 400; count++) {
       assertThat(shards.tradeLots(1, 1)).isEqualTo(REFUSED);
     }
-    assertThat(shards.sentMessages).as("a request and a reply for each peer, four times").hasSizeLessThanOrEqualTo(16);
+    assertThat(shards.sentMessages)
+        .as("a request and a reply for each peer, four times")
+        .hasSizeLessThanOrEqualTo(16);
   }
 
   @Test

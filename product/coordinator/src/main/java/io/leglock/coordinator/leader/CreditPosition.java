@@ -1,11 +1,11 @@
 package io.leglock.coordinator.leader;
 
-import java.util.concurrent.TimeUnit;
 import io.leglock.coordinator.state.CreditTable;
 import io.leglock.coordinator.state.CreditTransfers;
 import io.leglock.protocol.credit.CreditEpoch;
 import io.leglock.protocol.credit.CreditLimit;
 import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The leader's view of one counter of a {@link CreditTable}, which includes the commands that it
@@ -115,7 +115,9 @@ final class CreditPosition {
     return nowNs < exhaustedUntilNs ? lastUnusedAmount : limit.maxAmount() - usedAmount;
   }
 
-  /** The interval grows while {@code unusedAmount} stays the same, so refusals cause few requests. */
+  /**
+   * The interval grows while {@code unusedAmount} stays the same, so refusals cause few requests.
+   */
   void recordExhaustion(long unusedAmount, long nowNs) {
     if (unusedAmount != lastUnusedAmount) {
       exhaustedIntervalNs = MIN_EXHAUSTED_INTERVAL_NS;
