@@ -56,7 +56,8 @@ class CreditEndToEndTest {
     assertThat(committedNotional).isBetween(new BigDecimal(19_950), new BigDecimal(21_000));
     String path = "/v1/credit?tradeDate=" + tradeDate + "&account=";
     assertUse(cluster.sendUntilAnswered("C0", token, path + "A0007", null).body().at("/limits/0"));
-    assertThat(cluster.sendRequest("C0", token, path + "A0008", null).statusCode()).isEqualTo(403);
+    assertThat(cluster.sendUntilAnswered("C0", token, path + "A0008", null).statusCode())
+        .isEqualTo(403);
 
     cluster.runCommand("credit set desk --max-notional 26000");
     cluster.runCommand("cluster down");
