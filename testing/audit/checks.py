@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from evidence import GroupRestoreInputs, LedgerEvent
+from evidence import GroupEvidence, LedgerEvent
 from records import CLOCK_MARGIN_S, FEED_INTERFACES, FINAL_STATUSES, UNSTARTED_CODES, Operation
 from restriction_checks import KIND_BY_CODE, check_restrictions
 from timeline import Timeline
@@ -24,7 +24,7 @@ LEGAL_EVENT_SEQUENCES = {
 }
 
 
-def check_atomicity(group: GroupRestoreInputs) -> Iterator[str]:
+def check_atomicity(group: GroupEvidence) -> Iterator[str]:
     executions = group.list_events("EXECUTED")
     if not executions:
         return
@@ -56,7 +56,7 @@ def compute_net_cost_ticks(events: list[LedgerEvent]) -> int:
     )
 
 
-def check_net_limit(group: GroupRestoreInputs) -> Iterator[str]:
+def check_net_limit(group: GroupEvidence) -> Iterator[str]:
     """Every submission of one ID has the same net limit."""
     limit_ticks = next((submission.net_limit_ticks for submission in group.list_submissions()), None)
     executions = group.list_executions()
@@ -67,7 +67,7 @@ def check_net_limit(group: GroupRestoreInputs) -> Iterator[str]:
             yield "net.spurious_abort"
 
 
-def check_ledger(group: GroupRestoreInputs) -> Iterator[str]:
+def check_ledger(group: GroupEvidence) -> Iterator[str]:
     legal_sequences = LEGAL_EVENT_SEQUENCES | ({("RESERVED", "IN_DOUBT", "DISCARDED")} if group.is_dropped() else set())
     if len({event.sequence_number for event in group.events}) > 1:
         yield "P2.begun_twice"
@@ -89,7 +89,7 @@ def check_ledger(group: GroupRestoreInputs) -> Iterator[str]:
                 yield "ledger.fills_differ_from_lock"
 
 
-def check_lease(group: GroupRestoreInputs) -> Iterator[str]:
+def check_lease(group: GroupEvidence) -> Iterator[str]:
     """COMMIT follows the last reservation, and must be within the TTL of the first."""
     times_s = [event.time_s for event in group.list_events("RESERVED")]
     if times_s and group.list_executions() and max(times_s) - min(times_s) > LOCK_TTL_S + CLOCK_MARGIN_S:
@@ -102,7 +102,7 @@ def check_lease(group: GroupRestoreInputs) -> Iterator[str]:
         yield "lease.decided_after_ttl"
 
 
-def check_durability(group: GroupRestoreInputs) -> Iterator[str]:
+def check_durability(group: GroupEvidence) -> Iterator[str]:
     outcomes = group.list_outcomes()
     for field_name in ("status", "code", "legs", "fills", "execution_ids", "decided_ms"):
         values = [value for outcome in outcomes if (value := getattr(outcome.reply, field_name)) is not None]
@@ -116,7 +116,7 @@ def check_durability(group: GroupRestoreInputs) -> Iterator[str]:
             yield "P2.fills_differ_from_ledger"
 
 
-def check_submissions(group: GroupRestoreInputs) -> Iterator[str]:
+def check_submissions(group: GroupEvidence) -> Iterator[str]:
     legs = group.find_stored_legs()
     may_have_started = False
     for submission in group.list_submissions():
@@ -133,7 +133,7 @@ def check_submissions(group: GroupRestoreInputs) -> Iterator[str]:
         yield "reply.wrong_submitter"
 
 
-def check_monotonicity(group: GroupRestoreInputs) -> Iterator[str]:
+def check_monotonicity(group: GroupEvidence) -> Iterator[str]:
     infinity = float("inf")
     final_s = min((outcome.end_s for outcome in group.list_outcomes()), default=infinity)
     begun_times_s = [operation.end_s for operation in group.operations if operation.reply.status == "PENDING"]
@@ -153,7 +153,7 @@ def check_monotonicity(group: GroupRestoreInputs) -> Iterator[str]:
                 yield "P2.known_id_refused"
 
 
-def check_replies(group: GroupRestoreInputs) -> Iterator[str]:
+def check_replies(group: GroupEvidence) -> Iterator[str]:
     for operation in group.operations:
         expected = ("REFUSED",) if operation.sent_legs else ("PENDING", "NOT_FOUND", "REFUSED")
         has_own_rule = operation.reply.code in ("CONFLICT", *KIND_BY_CODE)
@@ -163,7 +163,7 @@ def check_replies(group: GroupRestoreInputs) -> Iterator[str]:
             yield "recovery.read_unanswered"
 
 
-def check_feed(group: GroupRestoreInputs) -> Iterator[str]:
+def check_feed(group: GroupEvidence) -> Iterator[str]:
     interfaces = [operation.interface for operation in group.operations if operation.kind == "feed"]
     if len(set(interfaces)) < len(interfaces):
         yield "feed.duplicate"
@@ -174,7 +174,7 @@ def check_feed(group: GroupRestoreInputs) -> Iterator[str]:
             yield "feed.missing_from_drop_copy"
 
 
-def list_lock_intervals(group: GroupRestoreInputs, timeline: Timeline) -> Iterator[tuple[str, float, float]]:
+def list_lock_intervals(group: GroupEvidence, timeline: Timeline) -> Iterator[tuple[str, float, float]]:
     """Yields each venue, the time of the group's first reservation and the end of that venue's lock."""
     reservations = group.list_events("RESERVED")
     final_events = group.list_events("EXECUTED", *RELEASE_EVENTS)
@@ -191,7 +191,7 @@ def list_lock_intervals(group: GroupRestoreInputs, timeline: Timeline) -> Iterat
         yield venue, min(event.time_s for event in reservations), end_s
 
 
-def check_termination(group: GroupRestoreInputs, timeline: Timeline) -> Iterator[str]:
+def check_termination(group: GroupEvidence, timeline: Timeline) -> Iterator[str]:
     for venue, start_s, end_s in list_lock_intervals(group, timeline):
         if end_s - start_s > TERMINATION_BOUND_S:
             peers = {leg.venue for leg in group.find_stored_legs() or []}
@@ -199,7 +199,7 @@ def check_termination(group: GroupRestoreInputs, timeline: Timeline) -> Iterator
                 yield "P3.lock_overdue"
 
 
-def check_quorum_loss(group: GroupRestoreInputs, timeline: Timeline) -> Iterator[str]:
+def check_quorum_loss(group: GroupEvidence, timeline: Timeline) -> Iterator[str]:
     submitted_s = min((submission.start_s for submission in group.list_submissions()), default=0)
     for start_s, end_s in timeline.certain_quorum_losses:
         if start_s < submitted_s < end_s:
@@ -224,7 +224,7 @@ def compute_reservation_deadline_s(submission: Operation, timeline: Timeline) ->
     return min(read_s, (submission.created_s or sent_s) + MAX_FIX_LIST_AGE_S) + timeout_s + DELIVERY_MARGIN_S
 
 
-def check_start_timeout(group: GroupRestoreInputs, timeline: Timeline) -> Iterator[str]:
+def check_start_timeout(group: GroupEvidence, timeline: Timeline) -> Iterator[str]:
     if group.events and any(outcome.reply.code in UNSTARTED_CODES for outcome in group.list_outcomes()):
         yield "timeout.aborted_group_reached_venue"
     reservations = group.list_events("RESERVED")
@@ -239,7 +239,7 @@ def check_start_timeout(group: GroupRestoreInputs, timeline: Timeline) -> Iterat
         yield "timeout.committed_after_start_timeout"
 
 
-def check_background_feed(group: GroupRestoreInputs) -> Iterator[str]:
+def check_background_feed(group: GroupEvidence) -> Iterator[str]:
     interfaces = [operation.interface for operation in group.operations]
     if interfaces.count("cli") != 1:
         yield "feed.duplicate" if "cli" in interfaces else "feed.missing"
@@ -247,7 +247,7 @@ def check_background_feed(group: GroupRestoreInputs) -> Iterator[str]:
         yield "feed.forbidden_account"
 
 
-def check_group(group: GroupRestoreInputs, timeline: Timeline) -> set[str]:
+def check_group(group: GroupEvidence, timeline: Timeline) -> set[str]:
     ledger_rules = {
         *check_atomicity(group),
         *check_ledger(group),

@@ -42,7 +42,7 @@ class LedgerEvent:
 
 
 @dataclass
-class GroupRestoreInputs:
+class GroupEvidence:
     """`restrictions` are those whose subject is the group's account, trade date or token.
 
     `is_background` marks a group of `leglock load`. Its only operation is an entry of the final feed.
@@ -99,8 +99,8 @@ def read_restrictions(directory: Path) -> list[Restriction]:
     return [Restriction(**document) for document in read_documents(directory, "restrictions.jsonl*")]
 
 
-def load_evidence(directory: Path) -> tuple[dict[GroupKey, GroupRestoreInputs], Timeline]:
-    groups: dict[GroupKey, GroupRestoreInputs] = defaultdict(GroupRestoreInputs)
+def load_evidence(directory: Path) -> tuple[dict[GroupKey, GroupEvidence], Timeline]:
+    groups: dict[GroupKey, GroupEvidence] = defaultdict(GroupEvidence)
     for operation in map(parse_operation, read_documents(directory, "history-*.jsonl*")):
         groups[operation.key].operations.append(operation)
     for document in read_documents(directory, "background-feed.jsonl*"):

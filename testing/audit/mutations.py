@@ -4,13 +4,13 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 from checks import check_group, compute_net_cost_ticks
-from evidence import GroupRestoreInputs, LedgerEvent
+from evidence import GroupEvidence, LedgerEvent
 from records import Leg, Operation, Outage, Reply, Restriction
 from restriction_checks import CODE_BY_KIND, exceeds_quantity_limit
 from timeline import Timeline
 
 
-def is_mutation_candidate(group: GroupRestoreInputs) -> bool:
+def is_mutation_candidate(group: GroupEvidence) -> bool:
     """Selects a committed group on several venues that no fault affected, and that the quantity limit would refuse."""
     if group.is_background or group.restrictions or not exceeds_quantity_limit(group.find_stored_legs()):
         return False
@@ -19,7 +19,7 @@ def is_mutation_candidate(group: GroupRestoreInputs) -> bool:
     return len(venues) > 1 and has_two_events_per_leg and not check_group(group, Timeline([]))
 
 
-def generate_mutants(group: GroupRestoreInputs) -> Iterator[tuple[str, GroupRestoreInputs, list[Outage]]]:
+def generate_mutants(group: GroupEvidence) -> Iterator[tuple[str, GroupEvidence, list[Outage]]]:
     """Yields the expected rule, the mutated evidence and the outages under which to check it."""
     execution, submission = group.list_executions()[0], group.list_submissions()[0]
     reservation = next(event for event in group.list_events("RESERVED") if event.leg_index == execution.leg_index)
@@ -28,25 +28,25 @@ def generate_mutants(group: GroupRestoreInputs) -> Iterator[tuple[str, GroupRest
     later_s = max(operation.end_s for operation in group.operations) + 1
     over_limit_ticks = legs[execution.leg_index].limit_ticks + (1 if execution.order[2] == "BUY" else -1)
 
-    def replace_event(original: LedgerEvent, *replacements: LedgerEvent) -> GroupRestoreInputs:
+    def replace_event(original: LedgerEvent, *replacements: LedgerEvent) -> GroupEvidence:
         index = group.events.index(original)
-        return GroupRestoreInputs(group.operations, [*group.events[:index], *replacements, *group.events[index + 1 :]])
+        return GroupEvidence(group.operations, [*group.events[:index], *replacements, *group.events[index + 1 :]])
 
-    def change_execution(**changes: object) -> GroupRestoreInputs:
+    def change_execution(**changes: object) -> GroupEvidence:
         return replace_event(execution, replace(execution, **changes))
 
-    def add_replies(*replies: Reply, kind: str = "status", sent_legs: list[Leg] | None = None) -> GroupRestoreInputs:
+    def add_replies(*replies: Reply, kind: str = "status", sent_legs: list[Leg] | None = None) -> GroupEvidence:
         template = replace(feed_entry, kind=kind, start_s=later_s, end_s=later_s, sent_legs=sent_legs)
-        return GroupRestoreInputs(group.operations + [replace(template, reply=reply) for reply in replies], group.events)
+        return GroupEvidence(group.operations + [replace(template, reply=reply) for reply in replies], group.events)
 
     def create_outages(*names: str) -> list[Outage]:
         return [Outage(name, 0, 0, later_s + 9, later_s + 9, False) for name in names]
 
-    def set_net_limit(evidence: GroupRestoreInputs, limit_ticks: int) -> GroupRestoreInputs:
+    def set_net_limit(evidence: GroupEvidence, limit_ticks: int) -> GroupEvidence:
         operations = [replace(operation, net_limit_ticks=limit_ticks) for operation in evidence.operations]
         return replace(evidence, operations=operations)
 
-    def add_restriction(evidence: GroupRestoreInputs, kind: str, start_s: float, end_s: float) -> GroupRestoreInputs:
+    def add_restriction(evidence: GroupEvidence, kind: str, start_s: float, end_s: float) -> GroupEvidence:
         return replace(evidence, restrictions=[Restriction(kind, "", start_s, start_s, end_s, end_s)])
 
     operations_without_drop_copy = [entry for entry in group.operations if entry.kind != "dropcopy"]
@@ -67,7 +67,7 @@ def generate_mutants(group: GroupRestoreInputs) -> Iterator[tuple[str, GroupRest
         "P2.execution_ids_changed": add_replies(*(replace(outcome, execution_ids=[text]) for text in "ab")),
         "P2.decided_ms_changed": add_replies(replace(outcome, decided_ms=1)),
         "P2.begun_twice": change_execution(sequence_number=execution.sequence_number + 1),
-        "P2.status_differs_from_ledger": GroupRestoreInputs(group.operations, []),
+        "P2.status_differs_from_ledger": GroupEvidence(group.operations, []),
         "P2.fills_differ_from_ledger": change_execution(fills=[fill._replace(price_ticks=1)]),
         "P2.reserved_twice": replace_event(reservation, reservation, replace(reservation, time_s=later_s)),
         "P2.known_id_refused": add_replies(Reply("REFUSED", "HALTED"), kind="submit", sent_legs=legs),
@@ -79,7 +79,7 @@ def generate_mutants(group: GroupRestoreInputs) -> Iterator[tuple[str, GroupRest
         "ledger.fills_differ_from_lock": replace_event(reservation, replace(reservation, fills=[])),
         "conflict.not_detected": add_replies(outcome, kind="submit", sent_legs=legs[1:]),
         "conflict.spurious": add_replies(Reply("REJECTED", "CONFLICT"), kind="submit", sent_legs=legs),
-        "refusal.group_started": GroupRestoreInputs(refused, group.events),
+        "refusal.group_started": GroupEvidence(refused, group.events),
         "refusal.looked_up_after_begin": add_replies(Reply("REFUSED", looked_up=True), kind="submit", sent_legs=legs),
         "fix.resend_refused_after_begin": add_replies(Reply("REFUSED"), kind="resend", sent_legs=legs),
         "reply.undocumented": add_replies(Reply("NO_REPLY")),
@@ -87,7 +87,7 @@ def generate_mutants(group: GroupRestoreInputs) -> Iterator[tuple[str, GroupRest
         "recovery.read_unanswered": add_replies(Reply("UNKNOWN"), kind="final_status"),
         "feed.forbidden_account": replace(group, is_background=True),
         "feed.duplicate": add_replies(outcome, kind="feed"),
-        "feed.missing": GroupRestoreInputs([entry for entry in group.operations if entry is not feed_entry], group.events),
+        "feed.missing": GroupEvidence([entry for entry in group.operations if entry is not feed_entry], group.events),
         "feed.missing_from_drop_copy": replace(group, operations=operations_without_drop_copy),
         "lease.committed_after_ttl": replace_event(reservation, replace(reservation, time_s=reserved_s - 0.16)),
         "lease.decided_after_ttl": add_replies(replace(outcome, decided_ms=int(reserved_s * 1000) + 200)),
@@ -107,7 +107,7 @@ def generate_mutants(group: GroupRestoreInputs) -> Iterator[tuple[str, GroupRest
     for rule, mutant in mutants_by_rule.items():
         yield rule, mutant, []
     for interface, revocation_s in (("fix", later_s), ("http", 0.0), ("java", 0.0)):
-        forbidden = GroupRestoreInputs([replace(submission, interface=interface, reply=Reply("REJECTED", "FORBIDDEN"))])
+        forbidden = GroupEvidence([replace(submission, interface=interface, reply=Reply("REJECTED", "FORBIDDEN"))])
         yield "revocation.spurious_refusal", add_restriction(forbidden, "revocation", revocation_s, later_s + 9), []
     cli_entry = replace(feed_entry, interface="cli")
     for rule, operations, events in (
@@ -115,7 +115,7 @@ def generate_mutants(group: GroupRestoreInputs) -> Iterator[tuple[str, GroupRest
         ("feed.duplicate", [cli_entry] * 2, group.events),
         ("P1.partial_execution", [cli_entry], replace_event(execution).events),
     ):
-        yield rule, GroupRestoreInputs(operations, events, is_background=True), []
+        yield rule, GroupEvidence(operations, events, is_background=True), []
     # Each reservation is 10 ms past its limit. Only FIX has an excuse in an outage, and only until the list is stale.
     for interface, timeout_ms, delay_s, age_s, names in (
         ("java", 100, 0.26, 0, ("C0",)),
@@ -127,7 +127,7 @@ def generate_mutants(group: GroupRestoreInputs) -> Iterator[tuple[str, GroupRest
         sent_s = reserved_s - delay_s
         reply = replace(outcome, sent_s=sent_s)
         late = Operation(submission.key, "submit", interface, "C0", sent_s, later_s, legs, reply, timeout_ms)
-        mutant = GroupRestoreInputs([replace(late, created_s=sent_s - age_s)], group.events)
+        mutant = GroupEvidence([replace(late, created_s=sent_s - age_s)], group.events)
         yield "timeout.committed_after_start_timeout", mutant, create_outages(*names)
     peer = next(leg.venue for leg in legs if leg.venue != execution.venue)
     # None of these outages excuses a late lock, because each leaves a quorum.

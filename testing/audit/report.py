@@ -8,7 +8,7 @@ from pathlib import Path
 
 from checks import TERMINATION_BOUND_S, check_group, list_lock_intervals
 from deployment import GATEWAY_NAME
-from evidence import GroupRestoreInputs, load_evidence, read_documents, read_restrictions
+from evidence import GroupEvidence, load_evidence, read_documents, read_restrictions
 from mutations import generate_mutants, is_mutation_candidate
 from records import GroupKey, Json
 from restriction_checks import CODE_BY_KIND
@@ -25,7 +25,7 @@ REQUIRED_COUNTS = (
 )
 
 
-def count_coverage(groups: list[GroupRestoreInputs], timeline: Timeline) -> Json:
+def count_coverage(groups: list[GroupEvidence], timeline: Timeline) -> Json:
     counts: Counter[str] = Counter()
     replies: Counter[str] = Counter()
     quorum_loss_replies: Counter[str] = Counter()
@@ -83,7 +83,7 @@ def count_coverage(groups: list[GroupRestoreInputs], timeline: Timeline) -> Json
 
 
 def count_violations(
-    directory: Path, groups_by_key: dict[GroupKey, GroupRestoreInputs], check: Callable[[GroupRestoreInputs], set[str]]
+    directory: Path, groups_by_key: dict[GroupKey, GroupEvidence], check: Callable[[GroupEvidence], set[str]]
 ) -> Counter[str]:
     """Writes the evidence of the first violations of each rule to violations.jsonl."""
     violations: Counter[str] = Counter()

@@ -13,7 +13,7 @@ from urllib.parse import urlencode
 from checks import DELIVERY_MARGIN_S, check_atomicity, check_ledger, check_net_limit
 from controls import LIMITED_ACCOUNT
 from deployment import Deployment, start_local_cluster
-from evidence import GroupRestoreInputs, load_evidence
+from evidence import GroupEvidence, load_evidence
 from http_client import HttpClient, format_group
 from java_client import JavaDriver
 from recorder import run_coroutine
@@ -121,7 +121,7 @@ async def record_restore(
     return times, await check_restored_controls(deployment, token, old_cursor)
 
 
-def check_restored_group(group: GroupRestoreInputs, times: RestoreTimes) -> Iterator[str]:
+def check_restored_group(group: GroupEvidence, times: RestoreTimes) -> Iterator[str]:
     """An abort after the backup may lose its reason and legs. If no venue recorded it, its ID may start again."""
     earlier = [outcome for outcome in group.list_outcomes() if outcome.end_s < times.loss_s]
     later = replace(group, operations=[entry for entry in group.operations if entry.start_s > times.loss_s])
@@ -149,7 +149,7 @@ def check_restored_group(group: GroupRestoreInputs, times: RestoreTimes) -> Iter
                 yield "restore.outcome_differs_from_ledger"
 
 
-def generate_restore_mutants(group: GroupRestoreInputs, times: RestoreTimes) -> Iterator[tuple[str, GroupRestoreInputs]]:
+def generate_restore_mutants(group: GroupEvidence, times: RestoreTimes) -> Iterator[tuple[str, GroupEvidence]]:
     """`group` was committed before the backup."""
     feed_entry = group.operations[-1]
     for rule, reply in (
@@ -172,7 +172,7 @@ def audit_restore(home: Path, directory: Path, rate: float, seed: int, disk: str
     violations = count_violations(directory, groups, lambda group: set(check_restored_group(group, times)))
     violations.update(control_rules)
     phase_ends_s = {"beforeBackup": times.backup_start_s, "afterBackup": times.recovery_s, "afterRebuild": float("inf")}
-    commits_by_phase: dict[str, list[GroupRestoreInputs]] = {phase: [] for phase in phase_ends_s}
+    commits_by_phase: dict[str, list[GroupEvidence]] = {phase: [] for phase in phase_ends_s}
     for group in groups.values():
         if group.list_executions() and (outcomes := group.list_outcomes()):
             phase = next(phase for phase, end_s in phase_ends_s.items() if outcomes[0].end_s < end_s)

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from evidence import GroupRestoreInputs
+from evidence import GroupEvidence
 from records import CLOCK_MARGIN_S, FINAL_STATUSES, LIMITED_LEG_QUANTITY, UNSTARTED_CODES, Leg
 
 CODE_BY_KIND = {
@@ -19,7 +19,7 @@ def exceeds_quantity_limit(legs: list[Leg] | None) -> bool:
     return any(leg.quantity > LIMITED_LEG_QUANTITY for leg in legs or [])
 
 
-def check_enforcement(group: GroupRestoreInputs) -> Iterator[str]:
+def check_enforcement(group: GroupEvidence) -> Iterator[str]:
     submitted_s = min((submission.start_s for submission in group.list_submissions()), default=0)
     answers = [entry for entry in group.operations if entry.reply.status in ("PENDING", "NOT_FOUND", *FINAL_STATUSES)]
     for restriction in group.restrictions:
@@ -38,7 +38,7 @@ def check_enforcement(group: GroupRestoreInputs) -> Iterator[str]:
             yield f"{kind}.request_answered"
 
 
-def check_refusals(group: GroupRestoreInputs) -> Iterator[str]:
+def check_refusals(group: GroupEvidence) -> Iterator[str]:
     for operation in group.operations:
         if kind := KIND_BY_CODE.get(operation.reply.code or ""):
             is_possibly_active = any(
@@ -52,7 +52,7 @@ def check_refusals(group: GroupRestoreInputs) -> Iterator[str]:
                 yield f"{kind}.spurious_refusal"
 
 
-def check_export(group: GroupRestoreInputs) -> Iterator[str]:
+def check_export(group: GroupEvidence) -> Iterator[str]:
     """The P2 rules compare an exported outcome with the replies and the ledgers."""
     export_count = sum(operation.kind == "export" for operation in group.operations)
     if export_count > 1:
@@ -61,5 +61,5 @@ def check_export(group: GroupRestoreInputs) -> Iterator[str]:
         yield "export.missing"
 
 
-def check_restrictions(group: GroupRestoreInputs) -> set[str]:
+def check_restrictions(group: GroupEvidence) -> set[str]:
     return {*check_enforcement(group), *check_refusals(group), *check_export(group)}
