@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
+import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.credit.CreditLimit;
 import io.leglock.protocol.feed.AccountSet;
@@ -23,6 +24,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -171,6 +173,15 @@ class CreditLimitTest {
   }
 
   @Test
+  void transfersCreditAfterTheFirstAccountHasLeftASharedLimit() {
+    assertThat(shards.tradeLots(0, 40)).isEqualTo(COMMITTED);
+    AccountSet others = AccountSet.of(List.of(new AccountRange(1, 4)));
+    shards.setLimits(new CreditLimit("desk", others, false, "USD", LIMIT.maxAmount(), 0, 0));
+    assertThat(shards.tradeGroup(0, shards.createGroup(1, 51))).isEqualTo(REFUSED);
+    assertThat(shards.tradeGroup(0, shards.createGroup(1, 50))).isEqualTo(COMMITTED);
+  }
+
+  @Test
   void refusesACurrencyWithoutALimit() {
     shards.setLimits(new CreditLimit("euro", AccountSet.ALL, true, "EUR", 1L << 50, 0, 0));
     assertThat(shards.tradeLots(0, 1)).isEqualTo(REFUSED);
@@ -193,6 +204,29 @@ class CreditLimitTest {
     assertThat(first.shard.lifecycle.state.getCredit().getCounterCount()).isEqualTo(12);
     first.unixTimeMs = NOW_MS;
     assertThat(shards.tradeLots(0, 1)).isEqualTo(REFUSED);
+  }
+
+  @Test
+  void prunesDatesThatAreNoLongerUsableAtTheCounterLimit() {
+    shards.setLimits(
+        IntStream.range(0, 10_000)
+            .mapToObj(
+                index ->
+                    new CreditLimit("each" + index, AccountSet.ALL, true, "USD", 1L << 50, 0, 0))
+            .toArray(CreditLimit[]::new));
+    for (int day = 0; day < 8; day++) {
+      first.unixTimeMs = NOW_MS + TimeUnit.DAYS.toMillis(day);
+      for (int account = 0; account < 4; account++) {
+        assertThat(shards.tradeGroup(0, shards.createGroup(account, 1))).isEqualTo(COMMITTED);
+      }
+    }
+    first.shard.lifecycle.installSnapshot(first.shard.lifecycle.takeSnapshot().data());
+    first.electLeader().commitLog();
+    first.discardMessages();
+
+    assertThat(first.shard.lifecycle.state.getCredit().getCounterCount()).isEqualTo(200_000);
+    assertThat(shards.tradeGroup(0, shards.createGroup(4, 1))).isEqualTo(REFUSED);
+    assertThat(tradeOnDate(TODAY + 3, 1)).isEqualTo(COMMITTED);
   }
 
   @Test

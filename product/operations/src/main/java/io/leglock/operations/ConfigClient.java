@@ -197,6 +197,12 @@ public final class ConfigClient {
                         "%s raises clusterVersion to %d: run `leglock cluster finalize-upgrade` instead"
                             .formatted(file, edited.clusterVersion()));
                   }
+                  // Without a new `since` or `loweredAt`, shards keep transfers of a higher limit.
+                  if (!edited.creditLimits().equals(current.creditLimits())) {
+                    throw new ClusterException(
+                        "%s changes creditLimits: run `leglock credit set` or `leglock credit remove` instead"
+                            .formatted(file));
+                  }
                   MinDelayValidator.validateChange(directory, current, edited);
                   return edited;
                 })

@@ -49,6 +49,12 @@ class CreditEndToEndTest {
 
     try (LeglockClient client = connectClient()) {
       assertThat(tryTrade(client, 80)).as("a group above a shard's share").isTrue();
+      Path edited = root.resolve("edited.yaml");
+      Files.writeString(
+          edited,
+          Files.readString(cluster.directory.configFile())
+              .replace("maxNotional: 30000", "maxNotional: 21000"));
+      cluster.assertCommandError("cluster apply " + edited, "changes creditLimits");
       cluster.runCommand("credit set desk --max-notional 21000");
       cluster.killProcesses("C1");
       tradeUntilRefused(client);

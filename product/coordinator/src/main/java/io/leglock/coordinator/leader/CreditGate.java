@@ -3,6 +3,7 @@ package io.leglock.coordinator.leader;
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.state.Command;
+import io.leglock.coordinator.state.CreditTable;
 import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.credit.CreditLimit;
@@ -34,7 +35,7 @@ final class CreditGate {
       new Refusal(
           ErrorCode.LIMIT_EXCEEDED,
           "the shard has %d credit counters, one for each limited account and date"
-              .formatted(CreditPositions.MAX_COUNTER_COUNT));
+              .formatted(CreditTable.MAX_COUNTER_COUNT));
 
   final CreditExchange exchange;
   private final LaneContext lane;

@@ -17,7 +17,6 @@ final class CreditPosition {
   private static final long MAX_EXHAUSTED_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
   final long counterId;
-  final int account;
   final int epochDay;
   final CreditTransfers transfers;
   private final CreditTable table;
@@ -26,6 +25,9 @@ final class CreditPosition {
 
   /** The peers that have reported a balance of at least 0 in this epoch. None can go below it. */
   private final BitSet solventPeers = new BitSet();
+
+  /** An account that the limit covered at the last lookup. Peers find the counter by it. */
+  int account;
 
   private CreditLimit limit;
   private long share;

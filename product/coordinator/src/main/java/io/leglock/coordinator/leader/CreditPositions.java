@@ -1,5 +1,7 @@
 package io.leglock.coordinator.leader;
 
+import static io.leglock.coordinator.state.CreditTable.MAX_COUNTER_COUNT;
+
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.state.CreditTable;
@@ -14,16 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link CreditPosition}s of an account under the current policy. */
 final class CreditPositions {
-  /** A snapshot holds every counter, and must fit in one frame. */
-  static final int MAX_COUNTER_COUNT = 200_000;
-
   private static final CreditPosition[] NO_POSITIONS = new CreditPosition[0];
 
   private final int shard;
   private final LaneContext lane;
   private final CreditTable table;
 
-  /** A position stays until its date is pruned, since its commands may not be applied yet. */
+  /** A position stays while its date is usable, since its commands may not be applied yet. */
   private final Long2ObjectHashMap<CreditPosition> positionsById = new Long2ObjectHashMap<>();
 
   private final Long2ObjectHashMap<CreditPosition[]> cacheByAccountAndDay =
@@ -55,6 +54,12 @@ final class CreditPositions {
     return epochDay >= table.getMinEpochDay()
         && Math.abs(epochDay - resolveEpochDay(TradeDates.NONE))
             <= CreditLimit.MAX_DATE_DISTANCE_DAYS;
+  }
+
+  private int computeFirstUsableEpochDay() {
+    return Math.max(
+        table.getMinEpochDay(),
+        resolveEpochDay(TradeDates.NONE) - CreditLimit.MAX_DATE_DISTANCE_DAYS);
   }
 
   /**
@@ -104,11 +109,16 @@ final class CreditPositions {
   @SuppressWarnings("ReferenceEquality")
   private void refreshCache() {
     List<CreditLimit> limits = lane.getPolicy().creditLimits();
+    // A position without a charge has no counter, so the table may prune its date much later.
+    int minEpochDay =
+        positionsById.size() < MAX_COUNTER_COUNT / 2
+            ? table.getMinEpochDay()
+            : computeFirstUsableEpochDay();
     if (limits != cachedLimits
-        || table.getMinEpochDay() != cachedMinEpochDay
+        || minEpochDay != cachedMinEpochDay
         || cacheByAccountAndDay.size() >= MAX_COUNTER_COUNT) {
       cachedLimits = limits;
-      cachedMinEpochDay = table.getMinEpochDay();
+      cachedMinEpochDay = minEpochDay;
       cacheByAccountAndDay.clear();
       version++;
       positionsById.values().removeIf(position -> position.epochDay < cachedMinEpochDay);
@@ -125,6 +135,7 @@ final class CreditPositions {
           return null;
         }
         position.setLimit(limit);
+        position.account = account;
         positions.add(position);
       }
     }
@@ -136,7 +147,8 @@ final class CreditPositions {
     long counterId = limit.computeCounterId(account, epochDay);
     CreditPosition position = positionsById.get(counterId);
     if (position == null
-        && (Math.max(positionsById.size(), table.getCounterCount()) < MAX_COUNTER_COUNT
+        && (Math.max(positionsById.size(), table.countCountersFrom(computeFirstUsableEpochDay()))
+                < MAX_COUNTER_COUNT
             || table.hasCounter(counterId))) {
       int shardCount = lane.getTopology().shards().size();
       position = new CreditPosition(table, limit, account, epochDay, shard, shardCount);

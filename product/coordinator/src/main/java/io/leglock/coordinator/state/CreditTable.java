@@ -7,10 +7,8 @@ import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.credit.CreditEpoch;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -20,6 +18,12 @@ import org.agrona.collections.Long2LongHashMap;
 public final class CreditTable {
   /** Dates are pruned by their count, so a clock that is far ahead deletes no date in use. */
   static final int MAX_DATE_COUNT = 12;
+
+  /**
+   * A snapshot holds every counter, and must fit in one frame. A leader keeps the counters of the
+   * usable dates within this count, so an excess prunes only earlier dates.
+   */
+  public static final int MAX_COUNTER_COUNT = 200_000;
 
   /** Far above any limit. Only a recovery, which adds without a check, can reach it. */
   private static final long MAX_USED_AMOUNT = Long.MAX_VALUE / 4;
@@ -33,7 +37,7 @@ public final class CreditTable {
   /** Has the keys of {@link #countersById}. A charge touches one cache line of it. */
   private final Long2LongHashMap usedAmountById = new Long2LongHashMap(NO_COUNTER);
 
-  private final NavigableSet<Integer> epochDays = new TreeSet<>();
+  private final NavigableMap<Integer, Integer> counterCountByEpochDay = new TreeMap<>();
   private final Decoder charges = new Decoder(new byte[0]);
   private int minEpochDay;
   private long recoveredAtMs;
@@ -59,6 +63,10 @@ public final class CreditTable {
 
   public int getCounterCount() {
     return countersById.size();
+  }
+
+  public int countCountersFrom(int firstEpochDay) {
+    return counterCountByEpochDay.tailMap(firstEpochDay).values().stream().reduce(0, Integer::sum);
   }
 
   /** Earlier dates may have been pruned, so the shard neither commits nor transfers on them. */
@@ -127,9 +135,10 @@ public final class CreditTable {
     }
     countersById.put(counterId, counter);
     usedAmountById.put(counterId, Math.max(0, usedAmount));
-    if (epochDays.add(counter.epochDay) && epochDays.size() > MAX_DATE_COUNT) {
-      minEpochDay = epochDays.first() + 1;
-      epochDays.pollFirst();
+    counterCountByEpochDay.merge(counter.epochDay, 1, Integer::sum);
+    while (counterCountByEpochDay.size()
+        > (countersById.size() > MAX_COUNTER_COUNT ? 1 : MAX_DATE_COUNT)) {
+      minEpochDay = counterCountByEpochDay.pollFirstEntry().getKey() + 1;
       countersById.values().removeIf(stored -> stored.epochDay < minEpochDay);
       usedAmountById.keySet().removeIf(id -> !countersById.containsKey(id));
     }
