@@ -30,6 +30,9 @@
         <include>journal/**</include>
         <include>model/**</include>
         <include>testing/audit/*</include>
+        <include>testing/fuzz/src/test/resources/formats/**</include>
+        <include>testing/known-issues/README.md</include>
+        <include>testing/simulation/src/test/resources/next-release.txt</include>
       </includes>
       <excludes>
         <exclude>**/target/**</exclude>
