@@ -133,3 +133,57 @@ The skeleton on three nodes committed 72%, with 4.2 cores stolen from one of the
 ## The final runs
 
 **The question for separate machines.** On 100 machines, what do 3, 6 and 9 nodes commit of `full-size`, beside the skeleton? And does its audit hold on 500, through the loss of a zone?
+
+### 100 machines
+
+01c4cf0c ran `full-size` for 30 s with the default shards and lanes. The nodes and the hot venue had 8 cores each, 39 venues 2, nine gateways 4, and 42 load hosts 2. With fewer than nine nodes, the other hosts were idle.
+The skeleton followed each run on the same hosts, with one shard for each node and no faults, TLS or audit. Its figures are those of the median client host. These are all the runs, in order, and **every audit passed.**
+
+| Nodes, shards | Committed; outside the faults | p50 / p99, ms | Longest failover, ms | Stolen cores: the worst node; the hot venue | Skeleton |
+|---|---|---|---|---|---|
+| 6, 6 | 83.3%; 87.3% | 100 / 464 | 609 | 3.7; 0.4 | 96.4%; 77 / 168 |
+| 9, 9 | **95.1%;** 94.1% | 96 / 333 | 244 | 0.8; 1.1 | 94.2%; 88 / 275 |
+| 3, 6 | 79.0%; 81.2% | 123 / 635 | 440 | 0.3; 0.7 | 88.5%; 84 / 247 |
+| 6, 6 | 65.8%; 62.8% | 97 / 296 | 241 | 1.1; 2.5 | 87.8%; 95 / 228 |
+| 9, 9 | 67.9%; 68.2% | 104 / 380 | 339 | 2.8; 2.4 | 92.4%; 87 / 210 |
+
+**One run of five came within 3 points of the skeleton, and none reached 99%.** The hosts' steal moves the ratio more than the node count does.
+
+- **Three quiet nodes commit 79%,** where three with 3 to 4 stolen cores committed 32%. So "cannot carry" above was partly the hosts. Quiet, they still refuse 7%, and nine nodes 0.1%.
+- **The two worst runs lost at the hot venue.** Its engine's thread computed for 0.7 of a core in every run. With 2.4 cores stolen from its host, it fell behind: a vote waited 11 to 13 ms for the engine and the sync,
+  instead of 5, and `VENUE_CONGESTED` was the first cause of refusals. More nodes cannot help there. The skeleton's venue does far less work.
+
+### 450 machines, with a lost zone
+
+The same build ran `experiments/scaling/lost-zone.yaml` once, for 60 s, with nine nodes and so with C8 in the zone too. The servers' hosts had the sizes above, and were others. The 3,000 clients ran on
+380 hosts with one core and, for the busiest accounts, 12 with two. The budget did not allow 500 with a margin, so 1,000 machines were not run. The zone's processes got SIGKILL, and their hosts stayed up.
+
+**The audit of 11,249,522 groups passed.** The clients connected in 2.6 s. It committed 78.9%, at 108 / 423 ms: 85.2% before the zone was lost, and 47.4% in the 10 s without its three nodes, three gateways and 13 venues.
+Every shard committed again 0.56 s after that loss. The earlier kill of C3 cost **2.3 s,** probably because C4, one of the two replicas left, had 4.8 of its 8 cores stolen. No skeleton ran at this size.
+
+### Where the time goes
+
+The limit counts the idle round trip for each hop, 0.5 ms for each sync, and the injected delay. It was 38 to 45 ms.
+
+| Mean, ms | Limit | 3 nodes | 6, first | 6, second | 9, first | 9, second | 450 machines |
+|---|---|---|---|---|---|---|---|
+| Client to gateway to leader, and back | 4 to 6 | 35.5 | 30.4 | 23.5 | 45.2 | 32.9 | 29.2 |
+| Admission queue | 0 | 13.8 | 5.5 | 5.3 | 1.5 | 7.1 | 4.2 |
+| Three log entries | 8 to 10 | 28.7 | 31.2 | 17.4 | 17.3 | 20.9 | 38.9 |
+| Venues: network and batching | 4 to 6 | 28.7 | 20.8 | 20.1 | 17.0 | 21.3 | 22.6 |
+| Venues: injected delay | 22 | 22.4 | 22.3 | 21.7 | 22.6 | 21.9 | 22.1 |
+| Venues: engines and syncs | 1 | 8.4 | 7.2 | 15.2 | 7.5 | 13.7 | 4.4 |
+| The archive's sync | 0 | 5.7 | 5.3 | 3.4 | 3.2 | 4.1 | 6.7 |
+| **Sum** | **38 to 45** | **143** | **123** | **107** | **114** | **122** | **128** |
+
+| A node's host, mean cores of 8 | 3 nodes | 6, first | 6, second | 9, first | 9, second | 450 machines |
+|---|---|---|---|---|---|---|
+| Computing | 2.3 | 1.2 | 1.3 | 1.1 | 1.0 | 1.0 |
+| Kernel and interrupts | 2.2 | 1.9 | 2.1 | 2.1 | 2.0 | 1.8 |
+| Waiting for the disk | 0.7 | 0.6 | 0.6 | 0.7 | 0.6 | 0.6 |
+| Stolen | 0.2 | 1.2 | 0.4 | 0.4 | 0.9 | 1.6 |
+| Idle | 2.5 | 2.9 | 3.4 | 3.5 | 3.3 | 3.0 |
+
+**What stands in the way** of twice the limit is the network under load: each hop takes several times its idle 2 ms, and a node's host spends two cores in the kernel at every size.
+In the quiet run, the largest share was the path through the gateways, whose hosts each handled 85,000 to 138,000 TCP segments a second. Those counts include the tunnel's own segments.
+The curve above 150,000 groups/s was not measured again.
