@@ -1,9 +1,12 @@
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.client.FeedBatch;
+import io.leglock.client.FeedListener;
 import io.leglock.client.GroupResult;
 import io.leglock.client.LeglockClient;
+import io.leglock.client.RequestFailedException;
 import io.leglock.protocol.cluster.Endpoint;
+import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
@@ -23,8 +26,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 
 /**
  * Runs one LeglockClient call for each JSON line of stdin, and prints each result as a JSON line.
@@ -32,6 +37,9 @@ import java.util.concurrent.Executors;
  */
 public class JavaDriver {
   private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  /** The batches and the failure of the subscription, until the next poll. */
+  private static final BlockingQueue<Object> STREAM_EVENTS = new LinkedBlockingQueue<>();
 
   public static void main(String[] arguments) throws IOException {
     var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
@@ -71,13 +79,39 @@ public class JavaDriver {
               .thenApply(JavaDriver::formatResult);
       case "feed" ->
           client.readFeed(request.get("cursor").asText()).thenApply(JavaDriver::formatBatch);
+      case "subscribe" -> subscribeFeed(client);
+      case "poll" -> pollStream();
       default -> throw new IllegalArgumentException("unknown method " + method);
     };
   }
 
+  private static CompletableFuture<Object> subscribeFeed(LeglockClient client) {
+    client.subscribeFeed(
+        LeglockClient.FIRST_CURSOR,
+        new FeedListener() {
+          @Override
+          public void onBatch(FeedBatch batch) {
+            STREAM_EVENTS.add(formatBatch(batch));
+          }
+
+          @Override
+          public void onFailure(RequestFailedException failure) {
+            STREAM_EVENTS.add(Map.of("error", failure.toString()));
+          }
+        });
+    return CompletableFuture.completedFuture(Map.of());
+  }
+
+  private static CompletableFuture<Object> pollStream() {
+    List<Object> events = new ArrayList<>();
+    STREAM_EVENTS.drainTo(events);
+    return CompletableFuture.completedFuture(Map.of("events", events));
+  }
+
   private static CompletableFuture<Object> submitGroup(LeglockClient client, JsonNode request) {
     Duration startTimeout = Duration.ofMillis(request.get("timeoutMs").asLong());
-    CompletableFuture<GroupResult> future = client.submit(parseGroup(request), startTimeout);
+    CompletableFuture<GroupResult> future =
+        client.submit(parseGroup(request), startTimeout, request.get("tag").asText());
     double sentSeconds = System.currentTimeMillis() / 1e3;
     return future.thenApply(
         result -> {
@@ -135,11 +169,23 @@ public class JavaDriver {
           outcome.fills().stream()
               .map(fill -> new long[] {fill.legIndex(), fill.quantity(), fill.priceTicks()})
               .toList());
+      reply.put("tag", Objects.toString(outcome.getTag(), ""));
+      reply.put("abort_amount", "");
       if (!outcome.isCommitted()) {
-        reply.put("code", outcome.abortReason().code());
+        AbortReason reason = outcome.abortReason();
+        reply.put("code", reason.code());
+        reply.put("abort_leg_index", reason.legIndex() < 0 ? null : reason.legIndex());
+        reply.put(
+            "abort_amount",
+            formatAmount("availableQuantity", reason.availableQuantity())
+                + formatAmount("quotedNetCost", reason.quotedNetCost()));
       }
     }
     return reply;
+  }
+
+  private static String formatAmount(String name, BigDecimal amount) {
+    return amount == null ? "" : name + " " + amount.stripTrailingZeros().toPlainString();
   }
 
   private static List<Object> formatLeg(Leg leg) {

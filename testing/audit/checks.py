@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from evidence import GroupEvidence, LedgerEvent
-from records import CLOCK_MARGIN_S, FEED_INTERFACES, FINAL_STATUSES, UNSTARTED_CODES, Operation
+from records import CLOCK_MARGIN_S, FEED_INTERFACES, FINAL_STATUSES, UNSTARTED_CODES, Operation, parse_ticks
 from restriction_checks import KIND_BY_CODE, check_restrictions
 from timeline import Timeline
 
@@ -13,7 +13,9 @@ MAX_FIX_LIST_AGE_S = 5
 # Covers the delay from the recorder's socket to a gateway, and from BEGIN to a venue.
 DELIVERY_MARGIN_S = 1
 RELEASE_EVENTS = ("RELEASED", "EXPIRED")
-ADMISSION_CODES = ("VENUE_UNAVAILABLE", "HALTED", "LIMIT_EXCEEDED", "DISK_FULL", "TRADE_DATE_CLOSED")
+ADMISSION_CODES = ("VENUE_UNAVAILABLE", "HALTED", "LIMIT_EXCEEDED", "DISK_FULL", "TRADE_DATE_CLOSED", "VENUE_CLOSED")
+LIQUIDITY_CODES = ("NO_LIQUIDITY", "LIQUIDITY_LOCKED")
+OUTCOME_FIELDS = "status code legs fills execution_ids decided_ms tag abort_amount abort_leg_index".split()
 LEGAL_EVENT_SEQUENCES = {
     ("REJECTED",),
     ("EXECUTED",),
@@ -67,6 +69,34 @@ def check_net_limit(group: GroupEvidence) -> Iterator[str]:
             yield "net.spurious_abort"
 
 
+def check_abort_amount(group: GroupEvidence) -> Iterator[str]:
+    legs = group.find_stored_legs() or []
+    for reply in (outcome.reply for outcome in group.list_outcomes() if outcome.reply.abort_amount is not None):
+        name, _, value = (reply.abort_amount or "").partition(" ")
+        if reply.code == "NET_LIMIT_EXCEEDED":
+            if name != "quotedNetCost" or parse_ticks(value) != compute_net_cost_ticks(group.list_events("RESERVED")):
+                yield "amount.quoted_cost_differs_from_locks"
+        elif name == "availableQuantity" and reply.code in LIQUIDITY_CODES:
+            if reply.abort_leg_index is not None and not 0 <= int(value) < legs[reply.abort_leg_index].quantity:
+                yield "amount.available_quantity_suffices"
+        elif name:
+            yield "amount.with_other_reason"
+
+
+def check_tag(group: GroupEvidence) -> Iterator[str]:
+    """The stored tag is that of a submission that can have started the group."""
+    outcomes, legs = group.list_outcomes(), group.find_stored_legs()
+    begun_times_s = [*(entry.end_s for entry in outcomes), *(event.time_s + CLOCK_MARGIN_S for event in group.events)]
+    sent_tags = {
+        submission.sent_tag
+        for submission in group.list_submissions()
+        if submission.sent_legs == legs and submission.reply.status not in ("REFUSED", "REJECTED")
+        if submission.start_s < min(begun_times_s, default=0)
+    }
+    if any(outcome.reply.tag not in (None, *sent_tags) for outcome in outcomes):
+        yield "tag.not_of_first_submission"
+
+
 def check_ledger(group: GroupEvidence) -> Iterator[str]:
     legal_sequences = LEGAL_EVENT_SEQUENCES | ({("RESERVED", "IN_DOUBT", "DISCARDED")} if group.is_dropped() else set())
     if len({event.sequence_number for event in group.events}) > 1:
@@ -104,7 +134,7 @@ def check_lease(group: GroupEvidence) -> Iterator[str]:
 
 def check_durability(group: GroupEvidence) -> Iterator[str]:
     outcomes = group.list_outcomes()
-    for field_name in ("status", "code", "legs", "fills", "execution_ids", "decided_ms"):
+    for field_name in OUTCOME_FIELDS:
         values = [value for outcome in outcomes if (value := getattr(outcome.reply, field_name)) is not None]
         if any(value != values[0] for value in values):
             yield f"P2.{field_name}_changed"
@@ -164,11 +194,12 @@ def check_replies(group: GroupEvidence) -> Iterator[str]:
 
 
 def check_feed(group: GroupEvidence) -> Iterator[str]:
-    interfaces = [operation.interface for operation in group.operations if operation.kind == "feed"]
-    if len(set(interfaces)) < len(interfaces):
-        yield "feed.duplicate"
-    if group.has_begun() and not group.is_dropped() and set(interfaces) != set(FEED_INTERFACES):
-        yield "feed.missing"
+    for kind in ("feed", "stream"):
+        interfaces = [operation.interface for operation in group.operations if operation.kind == kind]
+        if len(set(interfaces)) < len(interfaces):
+            yield f"{kind}.duplicate"
+        if group.has_begun() and not group.is_dropped() and set(interfaces) != set(FEED_INTERFACES):
+            yield f"{kind}.missing"
     if group.list_executions() and not group.is_dropped():
         if not any(operation.kind == "dropcopy" for operation in group.operations):
             yield "feed.missing_from_drop_copy"
@@ -260,6 +291,8 @@ def check_group(group: GroupEvidence, timeline: Timeline) -> set[str]:
     return {
         *ledger_rules,
         *check_net_limit(group),
+        *check_abort_amount(group),
+        *check_tag(group),
         *check_restrictions(group),
         *check_submissions(group),
         *check_monotonicity(group),

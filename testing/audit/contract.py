@@ -1,6 +1,7 @@
-"""Single requests that test the documented rules for input, tokens, limits, trade dates and the kill switch."""
+"""Single requests that test the documented rules for input, tokens, roles, limits, trade dates and the kill switch."""
 
 import asyncio
+import itertools
 import json
 import time
 import uuid
@@ -38,7 +39,9 @@ class ContractAudit:
         self._http = HttpClient(nodes[1], token, tls)
         self._gateway_http = HttpClient(deployment.gateway, token, tls)
         self._fix_clients = [FixClient(process, token, tls) for process in (nodes[2], deployment.gateway)]
+        self._fix_clients.append(FixClient(deployment.gateways[0], token, tls))
         self._clients: list[Client] = [self._java, self._http, self._gateway_http, *self._fix_clients]
+        self._clients.append(HttpClient(deployment.gateways[1], token, tls))
 
     async def check_all_rules(self) -> None:
         await self._wait_for_logons()
@@ -53,6 +56,7 @@ class ContractAudit:
         await self._check_limits(own_key)
         await self._check_rate_limit()
         await self._check_feed_filters()
+        await self._check_roles(own_key)
         await self._check_kill_switch(own_key)
         await self._check_revocation(own_key)
         for client in self._fix_clients:
@@ -212,6 +216,45 @@ class ContractAudit:
         since = sorted(group["decidedAt"] for group in groups)[len(groups) // 2]
         expected = [group for group in groups if group["decidedAt"] >= since]
         self._expect_equal(f"feed with since={since}", await self._read_feed(since=since), expected)
+
+    async def _check_roles(self, own_key: GroupKey) -> None:
+        process, tls = self._deployment.gateways[0], self._deployment.tls
+        http_by_role = {"trader": self._http, "admin": self._admin}
+        for role in ("reader", "risk"):
+            token = await asyncio.to_thread(self._deployment.create_token, role, DESK_ACCOUNT, "--role", role)
+            driver, fix = await JavaDriver.start_process(self._deployment, token), FixClient(process, token, tls)
+            http_by_role[role] = HttpClient(process, token, tls)
+            await asyncio.wait_for(fix.logged_on.wait(), 10)
+            clients: list[Client] = [JavaClient(driver, self._java.node), http_by_role[role], fix]
+            for client in clients:
+                reply = await client.submit_group(key := create_key(), LEGS)
+                self._expect_reply(f"submission by {role}", client, reply, "REJECTED", "FORBIDDEN")
+                self._expect_reply(f"{role} starts nothing", client, await client.get_status(key), "NOT_FOUND")
+                self._expect_reply(f"read by {role}", client, await client.get_status(own_key), "COMMITTED")
+            fix.close()
+            await driver.close()
+        await self._check_halt_owners(http_by_role)
+
+    async def _check_halt_owners(self, http_by_role: dict[str, HttpClient]) -> None:
+        async def expect_code(role: str, method: str, query: str, expected: int) -> Json:
+            http_code, body = await http_by_role[role].send_request(method, f"/v1/kill-switch{query}")
+            self._expect_equal(f"{method} /v1/kill-switch{query} by {role}", http_code, expected)
+            document: Json = json.loads(body)
+            return document
+
+        own_query, roles = f"?account={DESK_ACCOUNT}", ("reader", "trader", "risk", "admin")
+        await expect_code("reader", "PUT", own_query, 403)
+        for role, query in itertools.product(roles[:-1], ("", f"?account={OTHER_ACCOUNT}")):
+            await expect_code(role, "PUT", query, 403)
+        for index, owner in enumerate(roles[1:], 1):
+            await expect_code(owner, "PUT", own_query, 200)
+            # A later halt by a trader has a new ID, and leaves the owner unchanged.
+            lift_query = f"{own_query}&haltId={(await expect_code('trader', 'PUT', own_query, 200))['haltId']}"
+            for role in roles[:index]:
+                await expect_code(role, "DELETE", lift_query, 403)
+            await self._expect_submissions(f"halt by {owner}", create_key(), LEGS, "REFUSED", "HALTED")
+            await expect_code(owner, "DELETE", lift_query, 200)
+            await self._commit_group(DESK_ACCOUNT)
 
     async def _check_kill_switch(self, own_key: GroupKey) -> None:
         await self._run_command("kill-switch on")

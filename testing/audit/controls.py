@@ -1,4 +1,4 @@
-"""Changes kill switches, limits, tokens and trade dates throughout a recording, each under its own load."""
+"""Changes kill switches, limits, tokens, trade dates and a venue's state during a recording, each under load."""
 
 import asyncio
 import itertools
@@ -19,14 +19,27 @@ from drop_copy import follow_drop_copy
 from evidence import read_documents
 from http_client import CONNECTION_ERRORS, HttpClient, parse_group, parse_key
 from java_client import JavaDriver
-from records import LIMITED_LEG_QUANTITY, GroupKey, Json, Operation, RecordWriter, Restriction
-from workload import DRAIN_TIMEOUT_S, FEED_TIMEOUT_S, OPEN_TRADE_DATE, Workload
+from records import (
+    CLOSABLE_VENUE,
+    LIMITED_LEG_QUANTITY,
+    GroupKey,
+    Json,
+    Leg,
+    LiftAttempt,
+    Operation,
+    RecordWriter,
+    Restriction,
+)
+from workload import DRAIN_TIMEOUT_S, FEED_TIMEOUT_S, Workload
 
 Result = TypeVar("Result")
 HALTED_ACCOUNT, LIMITED_ACCOUNT = "A2998", "A2999"
 KILL_SWITCH_PATH = f"/v1/kill-switch?account={HALTED_ACCOUNT}"
 RATE_PER_CONTROL = 20
 RETRY_TIMEOUT_S = 120
+# In the past, so that no closed date is one of those around the UTC day, which credit.py uses.
+FIRST_CLOSED_DATE = date(2020, 1, 1)
+ROLES = ("trader", "risk", "admin")
 
 
 async def retry_call(call: Callable[[], Awaitable[Result]]) -> Result:
@@ -47,6 +60,8 @@ class ControlOperator:
         self, deployment: Deployment, directory: Path, writer: RecordWriter, seed: int, stop: asyncio.Future[object]
     ) -> None:
         self.restrictions: list[Restriction] = []
+        self.lift_attempts: list[LiftAttempt] = []
+        self._tokens_by_role = {"admin": deployment.admin_token}
         self._deployment = deployment
         self._export_directory = directory / "exports"
         self._halt_id_changes_file = directory / "halt-id-changes.jsonl"
@@ -56,15 +71,21 @@ class ControlOperator:
         self._trade_dates: list[str] = []
         self._token_names = (f"audit-{index}" for index in itertools.count())
 
-    async def run_controls(self, driver: JavaDriver) -> None:
+    async def run_controls(self, driver: JavaDriver, tokens_by_role: dict[str, str]) -> None:
+        def move_last_leg(legs: list[Leg]) -> list[Leg]:
+            return [*legs[:-1], legs[-1]._replace(venue=CLOSABLE_VENUE)]
+
         def assign_trade_date(key: GroupKey) -> GroupKey:
             return key._replace(trade_date=self._random.choice([*self._trade_dates[-3:], *self._trade_dates[-1:] * 3]))
 
+        self._tokens_by_role |= tokens_by_role
         self._add_trade_date()
         with closing(Workload(self._deployment, driver, self._writer, self._random.getrandbits(32))) as workload:
             async with asyncio.TaskGroup() as tasks:
                 for run_cycle in (self._cycle_halts, self._cycle_limits, self._cycle_tokens, self._cycle_trade_dates):
                     tasks.create_task(run_cycle())
+                tasks.create_task(self._cycle_closures())
+                tasks.create_task(workload.offer_load(RATE_PER_CONTROL, self._stop, change_legs=move_last_leg))
                 for change_key in (
                     lambda key: key._replace(account=HALTED_ACCOUNT),
                     lambda key: key._replace(account=LIMITED_ACCOUNT),
@@ -92,23 +113,32 @@ class ControlOperator:
         await change
         restriction.end_s = time.time()
 
-    async def _call_kill_switch(self, method: str, query: str = "") -> Json:
+    async def _request_kill_switch(self, role: str, method: str, query: str) -> tuple[int, bytes]:
         process = self._random.choice(self._deployment.api_processes)
-        with closing(HttpClient(process, self._deployment.admin_token, self._deployment.tls)) as client:
-            http_code, body = await client.send_request(method, KILL_SWITCH_PATH + query)
+        with closing(HttpClient(process, self._tokens_by_role[role], self._deployment.tls)) as client:
+            return await client.send_request(method, KILL_SWITCH_PATH + query)
+
+    async def _call_kill_switch(self, role: str, method: str, query: str = "") -> Json:
+        http_code, body = await self._request_kill_switch(role, method, query)
         if http_code != 200:
-            raise RuntimeError(f"{method} {KILL_SWITCH_PATH}{query} at {process.name} returned {http_code}: {body!r}")
+            raise RuntimeError(f"{method} {KILL_SWITCH_PATH}{query} as {role} returned {http_code}: {body!r}")
         return json.loads(body)
+
+    async def _attempt_lower_lifts(self, owner_role: str, halt_id: int) -> None:
+        for role in ROLES[: ROLES.index(owner_role)]:
+            with suppress(*CONNECTION_ERRORS):
+                http_code, _ = await self._request_kill_switch(role, "DELETE", f"&haltId={halt_id}")
+                self.lift_attempts.append(LiftAttempt(owner_role, role, time.time(), http_code))
 
     async def _cycle_halts(self) -> None:
         halt_ids: list[int] = []
 
         async def halt_account() -> None:
-            halt_ids.append((await self._call_kill_switch("PUT"))["haltId"])
+            halt_ids.append((await self._call_kill_switch(role, "PUT"))["haltId"])
 
         async def lift_halt() -> None:
             try:
-                await self._call_kill_switch("DELETE", f"&haltId={halt_ids[-1]}")
+                await self._call_kill_switch(role, "DELETE", f"&haltId={halt_ids[-1]}")
             except RuntimeError as error:
                 # The report fails for a changed ID. The recording continues, so that the other rules get a verdict.
                 if match := re.search(r"stays on\D+(\d+)", str(error)):
@@ -118,12 +148,15 @@ class ControlOperator:
                 raise
 
         while await self._wait_randomly(2):
+            role = self._random.choice(ROLES)
             restriction = await self._impose_restriction("halt", HALTED_ACCOUNT, retry_call(halt_account))
             if len(halt_ids) > 1:
                 # A resent DELETE of the previous halt must leave this one on.
                 with suppress(RuntimeError, *CONNECTION_ERRORS):
-                    await self._call_kill_switch("DELETE", f"&haltId={halt_ids[-2]}")
-            await self._wait_randomly(4)
+                    await self._call_kill_switch("admin", "DELETE", f"&haltId={halt_ids[-2]}")
+            await self._wait_randomly(2)
+            await self._attempt_lower_lifts(role, halt_ids[-1])
+            await self._wait_randomly(2)
             await self._lift_restriction(restriction, retry_call(lift_halt))
 
     async def _cycle_limits(self) -> None:
@@ -134,6 +167,13 @@ class ControlOperator:
             restriction = await self._impose_restriction("limit", LIMITED_ACCOUNT, set_limit(LIMITED_LEG_QUANTITY))
             await self._wait_randomly(10)
             await self._lift_restriction(restriction, set_limit(1_000_000))
+
+    async def _cycle_closures(self) -> None:
+        while await self._wait_randomly(8):
+            closure = self._run_command("venue", "close", CLOSABLE_VENUE)
+            restriction = await self._impose_restriction("closure", CLOSABLE_VENUE, closure)
+            await self._wait_randomly(10)
+            await self._lift_restriction(restriction, self._run_command("venue", "open", CLOSABLE_VENUE))
 
     async def _create_token(self) -> tuple[str, str]:
         """Each attempt has a new name, because a failed command may have committed its token."""
@@ -156,7 +196,7 @@ class ControlOperator:
             await driver.close()
 
     def _add_trade_date(self) -> None:
-        self._trade_dates.append(str(date.fromisoformat(OPEN_TRADE_DATE) + timedelta(len(self._trade_dates) + 1)))
+        self._trade_dates.append(str(FIRST_CLOSED_DATE + timedelta(len(self._trade_dates))))
 
     async def _cycle_trade_dates(self) -> None:
         directory = str(self._export_directory)
@@ -174,7 +214,14 @@ class ControlOperator:
 
 
 async def record_controls(
-    deployment: Deployment, directory: Path, seed: int, trader_token: str, start: Barrier, stop: Event, drained: Barrier
+    deployment: Deployment,
+    directory: Path,
+    seed: int,
+    risk_token: str,
+    trader_token: str,
+    start: Barrier,
+    stop: Event,
+    drained: Barrier,
 ) -> None:
     driver = await JavaDriver.start_process(deployment, deployment.admin_token)
     start.wait()
@@ -183,11 +230,14 @@ async def record_controls(
         operator = ControlOperator(deployment, directory, writer, seed, stop_task)
         all_drained = asyncio.Event()
         drop_copy = asyncio.create_task(follow_drop_copy(deployment, trader_token, writer, all_drained))
-        await operator.run_controls(driver)
+        await operator.run_controls(driver, {"trader": trader_token, "risk": risk_token})
         await asyncio.to_thread(drained.wait, DRAIN_TIMEOUT_S)
         all_drained.set()
         await asyncio.wait_for(drop_copy, FEED_TIMEOUT_S)
     with closing(RecordWriter(directory / "restrictions.jsonl")) as writer:
         for restriction in operator.restrictions:
             writer.write(restriction)
+    with closing(RecordWriter(directory / "lift-attempts.jsonl")) as writer:
+        for attempt in operator.lift_attempts:
+            writer.write(attempt)
     await driver.close()

@@ -14,16 +14,17 @@ from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from records import Json
+from records import CLOSABLE_VENUE, Json
 
 COMMAND_TIMEOUT_S = 120
-GATEWAY_NAME = "G0"
+# The gateway that runs beside C0 with its credentials. The config does not list it.
+SIDE_GATEWAY_NAME = "X0"
 SCENARIO_FILE = Path(__file__).with_name("scenario.yaml")
 
 
 @dataclass(frozen=True)
 class Process:
-    """`port` is the first binary protocol port, or the HTTP port of a gateway, which has none."""
+    """`port` is the first binary protocol port, or the HTTP port of the side gateway, which has none."""
 
     name: str
     host: str
@@ -61,11 +62,11 @@ def parse_process(document: Json) -> Process:
 
 def parse_gateway(address: str) -> Process:
     host, http_port, fix_port = address.rsplit(":", 2)
-    return Process(GATEWAY_NAME, host, int(http_port), int(http_port), int(fix_port))
+    return Process(SIDE_GATEWAY_NAME, host, int(http_port), int(http_port), int(fix_port))
 
 
 class Deployment:
-    """A healthy cluster, its separate `gateway` process, and the distribution in `home` that controls them."""
+    """A healthy cluster, its side `gateway`, and the distribution in `home` that controls them."""
 
     def __init__(self, home: Path, directory: Path, gateway: Process) -> None:
         self.home = home
@@ -76,7 +77,8 @@ class Deployment:
         documents = self.wait_until_ready()["processes"]
         self.processes = [parse_process(document) for document in documents] + [gateway]
         self.coordinators = [process for process in self.processes if process.name.startswith("C")]
-        self.api_processes = [*self.coordinators, gateway]
+        self.gateways = [process for process in self.processes if process.name.startswith("G")]
+        self.api_processes = [*self.gateways, *self.coordinators, gateway]
         self.venue_names = [process.name for process in self.processes if process.name.startswith("V")]
         if any(node.fix_port is None for node in self.coordinators):
             raise ValueError(f"the cluster in {directory} was created without --fix")
@@ -89,14 +91,20 @@ class Deployment:
     def run_command(self, *arguments: str) -> str:
         return run_command(self.home, self.directory, *arguments)
 
-    def create_token(self, name: str, accounts: str) -> str:
-        return self.run_command("token", "create", name, "--accounts", accounts).strip()
+    def create_token(self, name: str, accounts: str, *options: str) -> str:
+        return self.run_command("token", "create", name, "--accounts", accounts, *options).strip()
+
+    def fetch_status(self, *options: str) -> Json:
+        """Exit code 1 is an alert, such as the low commit ratio after a fault."""
+        arguments = ("cluster", "status", "--json", *options)
+        status: Json = json.loads(run_command(self.home, self.directory, *arguments, exit_codes=(0, 1)))
+        return status
 
     def wait_until_ready(self) -> Json:
-        """Returns the cluster status. Exit code 1 is an alert, such as the low commit ratio after a fault."""
-        arguments = ("cluster", "status", "--json", "--wait")
-        status: Json = json.loads(run_command(self.home, self.directory, *arguments, exit_codes=(0, 1)))
+        """Returns the cluster status."""
+        status = self.fetch_status("--wait")
         entries = status["processes"] + status["shards"]
+        entries = [entry for entry in entries if (entry.get("name"), entry["state"]) != (CLOSABLE_VENUE, "CLOSED")]
         if unready := [entry for entry in entries if entry["state"] not in ("READY", "HEALTHY")]:
             raise TimeoutError(f"not READY or HEALTHY after `cluster status --wait`: {unready}")
         return status
@@ -124,7 +132,7 @@ class LocalGateway:
             reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             reservation.bind((host, 0))
         http_port, fix_port = (reservation.getsockname()[1] for reservation in self._port_reservations)
-        self.process = Process(GATEWAY_NAME, host, http_port, http_port, fix_port)
+        self.process = Process(SIDE_GATEWAY_NAME, host, http_port, http_port, fix_port)
         self._directory = directory
         self._command = [str(home / "bin/leglock"), "gateway", f"--http-port={http_port}", f"--fix-port={fix_port}"]
         self._child: subprocess.Popen[bytes] | None = None
@@ -132,10 +140,10 @@ class LocalGateway:
     def start_process(self) -> None:
         """Returns once the HTTP port listens. The log and the PID file are beside those of `cluster up`."""
         self._kill_process()
-        log_path = self._directory / f"logs/{GATEWAY_NAME}.log"
+        log_path = self._directory / f"logs/{SIDE_GATEWAY_NAME}.log"
         with log_path.open("a") as log:
             self._child = subprocess.Popen([*self._command, f"--dir={self._directory}"], stdout=log, stderr=log)
-        (self._directory / f"run/{GATEWAY_NAME}.pid").write_text(str(self._child.pid))
+        (self._directory / f"run/{SIDE_GATEWAY_NAME}.pid").write_text(str(self._child.pid))
         deadline_s = time.monotonic() + COMMAND_TIMEOUT_S
         while self._child.poll() is None and time.monotonic() < deadline_s:
             with socket.socket() as probe:
@@ -160,7 +168,7 @@ def start_local_cluster(home: Path, directory: Path, *options: str) -> Iterator[
     if "--markets" not in options:
         options += ("--scenario", str(SCENARIO_FILE))
     try:
-        run_command(home, directory, "cluster", "up", "--tls", "--fix", *options)
+        run_command(home, directory, "cluster", "up", "--tls", "--fix", "--gateways", "2", *options)
         with closing(LocalGateway(home, directory)) as gateway:
             gateway.start_process()
             yield Deployment(home, directory, gateway.process), gateway

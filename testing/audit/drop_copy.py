@@ -6,7 +6,7 @@ import time
 from datetime import date
 
 from deployment import Deployment, Process
-from fix_client import Fields, FixClient, Message
+from fix_client import Fields, FixClient, Message, join_tags
 from records import Fill, GroupKey, Operation, RecordWriter, Reply, parse_ticks
 
 SESSION_DURATION_S = 4
@@ -26,26 +26,26 @@ class DropCopyClient(FixClient):
         super().__init__(process, token, deployment.tls)
         self.cursor = cursor
         self._record_writer = writer
-        self._fills_by_key: dict[GroupKey, list[Fill]] = {}
+        self._reports_by_key: dict[GroupKey, list[Message]] = {}
         self._logon_s = time.time()
 
     def _send_logon(self, fields: Fields) -> None:
-        self._fills_by_key.clear()
+        self._reports_by_key.clear()
         self._logon_s = time.time()
         super()._send_logon([(57, "DROPCOPY"), *fields, *([(20002, self.cursor)] if self.cursor else [])])
 
     def _handle_message(self, message: Message) -> None:
         if message[35] != "8":
             return super()._handle_message(message)
-        key, fill = parse_fill(message)
-        self._fills_by_key.setdefault(key, []).append(fill)
+        self._reports_by_key.setdefault(parse_fill(message)[0], []).append(message)
         if message.get(58, "").startswith(CURSOR_PREFIX):
             self.cursor = message[58].removeprefix(CURSOR_PREFIX)
-            for key, fills in self._fills_by_key.items():
-                reply = Reply("COMMITTED", fills=sorted(fills))
+            for key, reports in self._reports_by_key.items():
+                fills = sorted(parse_fill(report)[1] for report in reports)
+                reply = Reply("COMMITTED", fills=fills, tag=join_tags(reports))
                 operation = Operation(key, "dropcopy", "fix", self.node, self._logon_s, time.time(), None, reply)
                 self._record_writer.write(operation)
-            self._fills_by_key.clear()
+            self._reports_by_key.clear()
 
 
 async def follow_drop_copy(deployment: Deployment, token: str, writer: RecordWriter, drained: asyncio.Event) -> None:

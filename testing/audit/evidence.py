@@ -43,7 +43,7 @@ class LedgerEvent:
 
 @dataclass
 class GroupEvidence:
-    """`restrictions` are those whose subject is the group's account, trade date or token.
+    """`restrictions` are those whose subject is the group's account, trade date, token or one of its venues.
 
     `is_background` marks a group of `leglock load`. Its only operation is an entry of the final feed.
     """
@@ -115,6 +115,8 @@ def load_evidence(directory: Path) -> tuple[dict[GroupKey, GroupEvidence], Timel
         restrictions_by_subject[restriction.subject].append(restriction)
     for key, group in groups.items():
         group.is_background = int(key.account[1:]) < BACKGROUND_ACCOUNT_COUNT
-        for subject in {key.account, key.trade_date, *(operation.token_name for operation in group.operations)}:
+        token_names = {operation.token_name for operation in group.operations}
+        venues = {leg.venue for operation in group.operations for leg in operation.sent_legs or []}
+        for subject in {key.account, key.trade_date, *token_names, *venues}:
             group.restrictions += restrictions_by_subject[subject]
     return groups, Timeline([Outage(**document) for document in read_documents(directory, "outages*.jsonl*")])

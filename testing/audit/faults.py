@@ -11,12 +11,15 @@ from contextlib import suppress
 from pathlib import Path
 from urllib.request import HTTPSHandler, ProxyHandler, Request, build_opener
 
-from deployment import GATEWAY_NAME, Deployment, LocalGateway
-from records import Json, Outage, RecordWriter
+from deployment import SIDE_GATEWAY_NAME, Deployment, LocalGateway
+from records import CLOSABLE_VENUE, Json, Outage, RecordWriter
 
 # Longer than TTL + 2 s, so that P3 must hold before the process returns.
 OUTAGE_DURATION_S = 2.5
 STOP_TIMEOUT_S = 5
+REPLICA_COUNT = 3
+# The default spareTimeoutSeconds, plus the time that the cluster gets to recover from any fault.
+TAKEOVER_TIMEOUT_S = 60 + 120
 # Covers the messages that had passed the filter when a partition began.
 PARTITION_MARGIN_S = 0.2
 PARTITION_FILTERS = ("blockInbound", "blockOutbound")
@@ -37,14 +40,31 @@ class FaultInjector:
         self._gateway = gateway
         self._output_directory = output_directory
         self._random = random.Random(seed)
-        self._nodes = [node.name for node in deployment.coordinators]
+        self._nodes = [node.name for node in deployment.coordinators][:REPLICA_COUNT]
         self._outage_writer = RecordWriter(output_directory / "outages-injected.jsonl")
         self.discarded_directories: list[Path] = []
+
+    def replace_leader_by_spare(self) -> None:
+        """The later faults apply to the new members. The former leader runs again, as the spare."""
+        leader, spare = self._find_leader(), self._deployment.coordinators[REPLICA_COUNT].name
+        print(f"{time.time():.3f} kill {leader} until {spare} has replaced it", file=sys.stderr)
+        self._deployment.kill_processes([leader])
+        time.sleep(OUTAGE_DURATION_S)
+        self._nodes = sorted({*self._nodes, spare} - {leader})
+        deadline_s = time.monotonic() + TAKEOVER_TIMEOUT_S
+        while any(shard["state"] != "HEALTHY" for shard in self._deployment.fetch_status()["shards"]):
+            if time.monotonic() > deadline_s:
+                raise TimeoutError(f"{spare} did not replace {leader} within {TAKEOVER_TIMEOUT_S} s")
+            time.sleep(2)
+        self._start_processes([leader])
+        self._deployment.wait_until_ready()
 
     def inject_faults(self, part: slice) -> None:
         """Injects `part` of the shuffled faults, and waits for a healthy cluster after each."""
         nodes, venues = self._nodes, self._deployment.venue_names
-        hot_venue, cold_venue = venues[0], self._random.choice(venues[1:])
+        gateways = [gateway.name for gateway in self._deployment.gateways]
+        open_venues = [name for name in venues if name != CLOSABLE_VENUE]
+        hot_venue, cold_venue = venues[0], self._random.choice(open_venues[1:])
         quorum_losses = [
             ("kill two coordinators", lambda: self._crash_processes(self._random.sample(nodes, 2))),
             ("kill all coordinators", lambda: self._crash_processes(nodes)),
@@ -56,9 +76,11 @@ class FaultInjector:
             ("kill a leader", lambda: self._crash_processes([self._find_leader()])),
             ("kill the hot venue", lambda: self._crash_processes([hot_venue])),
             ("kill a leader and a venue", lambda: self._crash_processes([self._find_leader(), cold_venue])),
-            ("kill every process", lambda: self._crash_processes([*nodes, *venues, GATEWAY_NAME], 0)),
-            ("kill the gateway", lambda: self._crash_processes([GATEWAY_NAME], 0)),
-            ("pause the gateway", lambda: self._pause_processes([GATEWAY_NAME])),
+            ("kill every process", lambda: self._crash_processes([*nodes, *venues, *gateways, SIDE_GATEWAY_NAME], 0)),
+            ("kill the side gateway", lambda: self._crash_processes([SIDE_GATEWAY_NAME], 0)),
+            ("pause the side gateway", lambda: self._pause_processes([SIDE_GATEWAY_NAME])),
+            ("kill a leader and a gateway", lambda: self._crash_processes([self._find_leader(), gateways[0]])),
+            ("pause both gateways", lambda: self._pause_processes(gateways)),
             ("isolate a leader", lambda: self._isolate_processes([self._find_leader()])),
             ("isolate the hot venue", lambda: self._isolate_processes([hot_venue])),
             ("drop a leader's input", lambda: self._isolate_processes([self._find_leader()], ("blockInbound",))),
@@ -74,12 +96,14 @@ class FaultInjector:
             ("empty disk at a leader", lambda: self._erase_disk(self._find_leader())),
             ("old disk at a replica, with one dead and one lagging", self._roll_back_only_current_replica),
             ("old disk at the hot venue, and kill all coordinators", lambda: self._roll_back_disk(hot_venue, nodes)),
-            ("empty disk at a venue", lambda: self._erase_disk(self._random.choice(venues))),
+            ("empty disk at a venue", lambda: self._erase_disk(self._random.choice(open_venues))),
         ]
         self._random.shuffle(quorum_losses)
         self._random.shuffle(other_faults)
         # Each of up to five parts gets a quorum loss, which P5 and the ballots need.
         faults = (quorum_losses + other_faults)[part]
+        # Each part gets this one too, which the streams need.
+        faults.append(("kill both gateways", lambda: self._crash_processes(gateways)))
         self._random.shuffle(faults)
         for description, inject_fault in faults:
             time.sleep(1.5)
@@ -118,9 +142,9 @@ class FaultInjector:
                 time.sleep(0.001)
 
     def _start_processes(self, names: list[str]) -> None:
-        if server_names := [name for name in names if name != GATEWAY_NAME]:
+        if server_names := [name for name in names if name != SIDE_GATEWAY_NAME]:
             self._deployment.run_command("cluster", "up", "--only", ",".join(server_names))
-        if GATEWAY_NAME in names:
+        if SIDE_GATEWAY_NAME in names:
             self._gateway.start_process()
 
     def _crash_processes(self, names: list[str], duration_s: float = OUTAGE_DURATION_S) -> None:

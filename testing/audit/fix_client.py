@@ -11,7 +11,17 @@ from datetime import datetime, timezone
 
 from deployment import Process
 from http_client import CONNECTION_ERRORS
-from records import FINAL_STATUSES, Fill, GroupKey, Leg, Reply, format_price, parse_ticks, parse_time_ms
+from records import (
+    FINAL_STATUSES,
+    Fill,
+    GroupKey,
+    Leg,
+    Reply,
+    format_abort_amount,
+    format_price,
+    parse_ticks,
+    parse_time_ms,
+)
 
 Fields = list[tuple[int, object]]
 Message = dict[int, str]
@@ -47,15 +57,23 @@ async def read_message(reader: asyncio.StreamReader) -> Message:
     return {int(tag): value for tag, value in pairs}
 
 
+def join_tags(reports: list[Message]) -> str:
+    """Reports with different tags give a text that no client has sent."""
+    return "\n".join(sorted({report.get(583, "") for report in reports}))
+
+
 def parse_list_status(message: Message, reports: list[Message]) -> Reply:
     status, code = re.findall(r"^(\w*)(?:: ([A-Z_]+))?", message.get(444, ""))[0]
     reply = Reply("PENDING" if message[431] == "3" and status != "REJECTED" else status, code or None)
     is_status_response = message[429] == "2"
+    if status in FINAL_STATUSES:
+        reply.abort_amount = format_abort_amount(dict(re.findall(r" with (\w+) (\S+)$", message[444])))
     if status in FINAL_STATUSES and not is_status_response:
         trades = [report for report in reports if report[150] == "F"]
         reply.fills = sorted(Fill(int(trade[11]), int(trade[32]), parse_ticks(trade[31])) for trade in trades)
         reply.execution_ids = sorted(report[17] for report in reports)
         reply.decided_ms = parse_time_ms(reports[0][60] + "Z") if reports else None
+        reply.tag = join_tags(reports) if reports else None
     return reply
 
 
@@ -72,11 +90,17 @@ class FixClient:
         self._session_task = asyncio.create_task(self._maintain_session(process, token, tls))
 
     async def submit_group(
-        self, key: GroupKey, legs: list[Leg], created_s: float | None = None, net_limit_ticks: int | None = None
+        self,
+        key: GroupKey,
+        legs: list[Leg],
+        created_s: float | None = None,
+        net_limit_ticks: int | None = None,
+        tag: str = "",
     ) -> Reply:
         """Sends a NewOrderList. With `created_s`, it has PossResend=Y and that TransactTime."""
         fields: Fields = [] if created_s is None else [(97, "Y")]
         fields += [] if net_limit_ticks is None else [(20010, format_price(net_limit_ticks))]
+        fields += [(20011, tag)] if tag else []
         fields += [(66, key.group_id), (394, 3), (68, len(legs)), (73, len(legs))]
         transact_time = format_timestamp(created_s or time.time())
         for index, leg in enumerate(legs):

@@ -17,6 +17,7 @@ from records import (
     Json,
     Leg,
     Reply,
+    format_abort_amount,
     format_price,
     parse_ticks,
     parse_time_ms,
@@ -56,7 +57,14 @@ def parse_group(document: Json) -> Reply:
     reply = Reply(document["status"], document.get("reasonCode"), legs, sorted(fills))
     reply.decided_ms = parse_time_ms(document["decidedAt"]) if document.get("decidedAt") else None
     reply.submitted_by = document.get("submittedBy")
+    if reply.status != "PENDING":
+        reply.tag, reply.abort_amount = document.get("tag", ""), format_abort_amount(document)
+        reply.abort_leg_index = document.get("reasonLegIndex")
     return reply
+
+
+def parse_page(page: Json) -> FeedPage:
+    return FeedPage([(parse_key(group), parse_group(group)) for group in page["groups"]], page["cursor"], page["atEnd"])
 
 
 def parse_response(http_code: int, document: Json) -> Reply:
@@ -121,10 +129,13 @@ class HttpClient:
         legs: list[Leg],
         timeout_ms: int = DEFAULT_START_TIMEOUT_MS,
         net_limit_ticks: int | None = None,
+        tag: str = "",
     ) -> Reply:
         options: Json = {} if timeout_ms == DEFAULT_START_TIMEOUT_MS else {"timeoutMs": timeout_ms}
         if net_limit_ticks is not None:
             options["maxNetCost"] = format_price(net_limit_ticks)
+        if tag:
+            options["tag"] = tag
         return await self._request_group("POST", "/v1/groups", format_group(key, legs) | options)
 
     async def get_status(self, key: GroupKey) -> Reply:
@@ -137,11 +148,7 @@ class HttpClient:
             http_code, body = await self.send_request("GET", "/v1/outcomes" + query, timeout_s=3)
         except CONNECTION_ERRORS:
             return None
-        if http_code != 200:
-            return None
-        page = json.loads(body)
-        outcomes = [(parse_key(group), parse_group(group)) for group in page["groups"]]
-        return FeedPage(outcomes, page["cursor"], page["atEnd"])
+        return parse_page(json.loads(body)) if http_code == 200 else None
 
     def close(self) -> None:
         while self._idle_connections:

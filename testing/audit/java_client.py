@@ -15,6 +15,11 @@ PIPE_BYTES = 1 << 20
 CALL_TIMEOUT_S = 60
 
 
+def parse_batch(batch: Json) -> FeedPage:
+    outcomes = [(GroupKey(*key), parse_reply(reply)) for key, reply in batch["outcomes"]]
+    return FeedPage(outcomes, batch["cursor"], batch["atEnd"])
+
+
 class JavaDriver:
     def __init__(self, process: asyncio.subprocess.Process, token: str) -> None:
         assert process.stdin and process.stdout
@@ -80,8 +85,9 @@ class JavaClient:
         legs: list[Leg],
         timeout_ms: int = DEFAULT_START_TIMEOUT_MS,
         net_limit_ticks: int | None = None,
+        tag: str = "",
     ) -> Reply:
-        options = {"timeoutMs": timeout_ms, "netLimitTicks": net_limit_ticks}
+        options = {"timeoutMs": timeout_ms, "netLimitTicks": net_limit_ticks, "tag": tag}
         return parse_reply(await self._driver.call_method("submit", key=key, legs=legs, **options))
 
     async def get_status(self, key: GroupKey) -> Reply:
@@ -89,7 +95,4 @@ class JavaClient:
 
     async def read_feed(self, cursor: str) -> FeedPage | None:
         page = await self._driver.call_method("feed", cursor=cursor)
-        if "error" in page:
-            return None
-        outcomes = [(GroupKey(*key), parse_reply(reply)) for key, reply in page["outcomes"]]
-        return FeedPage(outcomes, page["cursor"], page["atEnd"])
+        return None if "error" in page else parse_batch(page)

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from checks import check_group, compute_net_cost_ticks
 from evidence import GroupEvidence, LedgerEvent
-from records import Leg, Operation, Outage, Reply, Restriction
+from records import CREDIT_ACCOUNTS, Leg, Operation, Outage, Reply, Restriction, format_price
 from restriction_checks import CODE_BY_KIND, exceeds_quantity_limit
 from timeline import Timeline
 
@@ -13,6 +13,8 @@ from timeline import Timeline
 def is_mutation_candidate(group: GroupEvidence) -> bool:
     """Selects a committed group on several venues that no fault affected, and that the quantity limit would refuse."""
     if group.is_background or group.restrictions or not exceeds_quantity_limit(group.find_stored_legs()):
+        return False
+    if group.operations[0].key.account in CREDIT_ACCOUNTS:
         return False
     venues = {event.venue for event in group.list_executions()}
     has_two_events_per_leg = len(group.events) == 2 * len(group.list_executions())
@@ -50,6 +52,11 @@ def generate_mutants(group: GroupEvidence) -> Iterator[tuple[str, GroupEvidence,
         return replace(evidence, restrictions=[Restriction(kind, "", start_s, start_s, end_s, end_s)])
 
     operations_without_drop_copy = [entry for entry in group.operations if entry.kind != "dropcopy"]
+    stream_entry = next(operation for operation in group.operations if operation.kind == "stream")
+    sufficient_amount = f"availableQuantity {legs[0].quantity}"
+    late_tag = add_replies(outcome, kind="submit", sent_legs=legs)
+    late_tag.operations = [replace(entry, reply=replace(entry.reply, tag="late")) for entry in late_tag.operations]
+    late_tag.operations[-1].sent_tag = "late"
     net_cost_ticks = compute_net_cost_ticks(group.list_executions())
     refused = [replace(entry, reply=Reply("REFUSED")) if entry.sent_legs else entry for entry in group.operations]
     reserved_s = min(event.time_s for event in group.events)
@@ -66,6 +73,19 @@ def generate_mutants(group: GroupEvidence) -> Iterator[tuple[str, GroupEvidence,
         "P2.fills_changed": add_replies(replace(outcome, fills=[fill])),
         "P2.execution_ids_changed": add_replies(*(replace(outcome, execution_ids=[text]) for text in "ab")),
         "P2.decided_ms_changed": add_replies(replace(outcome, decided_ms=1)),
+        "P2.tag_changed": add_replies(replace(outcome, tag="other")),
+        "P2.abort_amount_changed": add_replies(replace(outcome, abort_amount=sufficient_amount)),
+        "P2.abort_leg_index_changed": add_replies(*(replace(outcome, abort_leg_index=index) for index in (0, 1))),
+        "tag.not_of_first_submission": late_tag,
+        "amount.quoted_cost_differs_from_locks": add_replies(
+            Reply("ABORTED", "NET_LIMIT_EXCEEDED", abort_amount=f"quotedNetCost {format_price(net_cost_ticks + 1)}")
+        ),
+        "amount.available_quantity_suffices": add_replies(
+            Reply("ABORTED", "NO_LIQUIDITY", abort_amount=sufficient_amount, abort_leg_index=0)
+        ),
+        "amount.with_other_reason": add_replies(Reply("ABORTED", "LEASE_EXPIRED", abort_amount=sufficient_amount)),
+        "stream.duplicate": replace(group, operations=[*group.operations, stream_entry]),
+        "stream.missing": replace(group, operations=[entry for entry in group.operations if entry is not stream_entry]),
         "P2.begun_twice": change_execution(sequence_number=execution.sequence_number + 1),
         "P2.status_differs_from_ledger": GroupEvidence(group.operations, []),
         "P2.fills_differ_from_ledger": change_execution(fills=[fill._replace(price_ticks=1)]),

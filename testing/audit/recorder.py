@@ -1,4 +1,4 @@
-"""Runs the workloads, the operator's controls and the outage monitor, each in its own process."""
+"""Runs the workloads, the operator's controls, the streams and the outage monitor, each in its own process."""
 
 import asyncio
 import gc
@@ -15,16 +15,18 @@ from typing import TypeVar
 
 from background import export_background_feed, offer_background_load
 from controls import record_controls
+from credit import record_credit
 from deployment import Deployment, Process
 from http_client import CONNECTION_ERRORS, HttpClient
 from java_client import JavaDriver
 from records import BACKGROUND_ACCOUNT_COUNT, FEED_INTERFACES, TRADER_TOKEN_NAME, Outage, RecordWriter
+from streams import record_streams
 from workload import Workload
 
 Result = TypeVar("Result")
 PROBE_INTERVAL_S = 0.05
 PROBE_TIMEOUT_S = 0.4
-START_TIMEOUT_S = 60
+START_TIMEOUT_S = 120
 METRICS_INTERVAL_S = 2
 # Clients and ledgers cannot show that these mechanisms ran. The counters prove only that, and no promise.
 MECHANISM_METRICS = {
@@ -123,11 +125,14 @@ def record_history(
     """Offers `rate` plus `background_rate` groups/s for the duration of the `with` block."""
     context = multiprocessing.get_context("fork")
     workload_count = len(FEED_INTERFACES)
-    start, stop = context.Barrier(workload_count + 2, timeout=START_TIMEOUT_S), context.Event()
+    start, stop = context.Barrier(workload_count + 4, timeout=START_TIMEOUT_S), context.Event()
     trader_token = deployment.create_token(TRADER_TOKEN_NAME, f"A{BACKGROUND_ACCOUNT_COUNT:04d}-A2999")
-    shared = (trader_token, start, stop, context.Barrier(workload_count + 1))
+    risk_token = deployment.create_token("risk", "all", "--role", "risk")
+    shared = (trader_token, start, stop, context.Barrier(workload_count + 3))
     calls: list[tuple[object, ...]] = [(monitor_cluster, deployment, output_directory, stop)]
-    calls.append((record_controls, deployment, output_directory, seed, *shared))
+    calls.append((record_controls, deployment, output_directory, seed, risk_token, *shared))
+    calls.append((record_credit, deployment, output_directory, seed, *shared))
+    calls.append((record_streams, deployment, output_directory, *shared))
     for index, interface in enumerate(FEED_INTERFACES):
         path, workload_seed = output_directory / f"history-{index}.jsonl", seed * workload_count + index
         calls.append((record_workload, deployment, path, rate / workload_count, workload_seed, interface, *shared))

@@ -1,18 +1,20 @@
 """Applies the checks to a recording, and counts what the recording exercised."""
 
 import gc
+import itertools
 import json
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
 from checks import TERMINATION_BOUND_S, check_group, list_lock_intervals
-from deployment import GATEWAY_NAME
+from credit_checks import audit_credit
+from deployment import SIDE_GATEWAY_NAME
 from evidence import GroupEvidence, load_evidence, read_documents, read_restrictions
 from mutations import generate_mutants, is_mutation_candidate
-from records import GroupKey, Json
+from records import FEED_INTERFACES, GroupKey, Json
 from restriction_checks import CODE_BY_KIND
-from timeline import Timeline
+from timeline import Timeline, intersect_pairs
 
 MAX_EXAMPLES_PER_RULE = 5
 REQUIRED_COUNTS = (
@@ -22,7 +24,34 @@ REQUIRED_COUNTS = (
     "restrictionReplies",
     "lookedUpRefusals",
     "netLimits",
+    "tags",
+    "abortAmounts",
+    "streamedWhileGatewaysDead",
+    "credit",
+    "lowerRoleLifts",
 )
+GATEWAY_NAMES = ("G0", "G1")
+
+
+def count_outcome_details(groups: list[GroupEvidence], timeline: Timeline) -> Json:
+    tags = {"returned": 0, "resubmittedWithAnother": 0}
+    amounts = {"availableQuantity": 0, "quotedNetCost": 0}
+    streamed_counts = dict.fromkeys(FEED_INTERFACES, 0)
+    deaths = [outage for outage in timeline.outages if outage.process in GATEWAY_NAMES and outage.is_restart]
+    intervals = [(outage.certain_start_s, outage.certain_end_s) for outage in deaths]
+    joint_deaths = intersect_pairs(itertools.combinations(intervals, 2))
+    for group in groups:
+        replies = [outcome.reply for outcome in group.list_outcomes()]
+        tags["returned"] += any(reply.tag for reply in replies)
+        tags["resubmittedWithAnother"] += any(
+            entry.reply.tag not in (None, entry.sent_tag) for entry in group.list_submissions()
+        )
+        for name in amounts:
+            amounts[name] += any(name in (reply.abort_amount or "") for reply in replies)
+        for entry in group.operations:
+            if entry.kind == "stream" and any(start_s < entry.end_s < end_s for start_s, end_s in joint_deaths):
+                streamed_counts[entry.interface] += 1
+    return {"tags": tags, "abortAmounts": amounts, "streamedWhileGatewaysDead": streamed_counts}
 
 
 def count_coverage(groups: list[GroupEvidence], timeline: Timeline) -> Json:
@@ -30,10 +59,10 @@ def count_coverage(groups: list[GroupEvidence], timeline: Timeline) -> Json:
     replies: Counter[str] = Counter()
     quorum_loss_replies: Counter[str] = Counter()
     commits_after_recovery = dict.fromkeys(("java", "http", "fix"), 0)
-    gateway_commits = dict.fromkeys(("http", "fix"), 0)
+    gateway_commits = {f"{node} {name}": 0 for node in (*GATEWAY_NAMES, SIDE_GATEWAY_NAME) for name in ("http", "fix")}
     certain_outages = [outage for outage in timeline.outages if outage.certain_start_s < outage.certain_end_s]
     recovery_s = max((outage.end_s for outage in certain_outages), default=float("inf"))
-    max_lock_s = 0.0
+    max_lock_s, submitted_times_s = 0.0, []
     # FIX has no reply for a revoked token: the gateway ends the session.
     restriction_replies = {f"{name} {code}": 0 for name in commits_after_recovery for code in CODE_BY_KIND.values()}
     del restriction_replies["fix UNAUTHENTICATED"]
@@ -60,15 +89,18 @@ def count_coverage(groups: list[GroupEvidence], timeline: Timeline) -> Json:
                 peers = {leg.venue for leg in group.find_stored_legs() or []}
                 max_lock_s = max(max_lock_s, timeline.compute_longest_availability_s(venue, peers, start_s, end_s))
         first = min(group.list_submissions(), key=lambda submission: submission.start_s, default=None)
+        if first:
+            submitted_times_s.append(first.start_s)
         if first and first.start_s > recovery_s and first.reply.status == "COMMITTED":
             commits_after_recovery[first.interface] += 1
-        if first and first.node == GATEWAY_NAME and first.reply.status == "COMMITTED":
-            gateway_commits[first.interface] += 1
+        if first and (name := f"{first.node} {first.interface}") in gateway_commits:
+            gateway_commits[name] += first.reply.status == "COMMITTED"
         for start_s, end_s in timeline.certain_quorum_losses:
             if first and start_s < first.start_s < end_s:
                 quorum_loss_replies[first.reply.status if first.end_s < end_s else "answeredLater"] += 1
     return {
         "groups": {"total": len(groups), **counts},
+        "groupsPerSecond": round(len(submitted_times_s) / (max(submitted_times_s) - min(submitted_times_s))),
         "restarts": Counter(outage.process for outage in timeline.outages if outage.is_restart),
         "maxLockWithQuorumMs": round(max_lock_s * 1000),
         "newGroupsWithoutQuorum": quorum_loss_replies,
@@ -106,7 +138,13 @@ def check_recording(directory: Path) -> Json:
     candidate = next(filter(is_mutation_candidate, groups), None)
     mutants = list(generate_mutants(candidate)) if candidate else []
     missed_rules = [rule for rule, mutant, outages in mutants if rule not in check_group(mutant, Timeline(outages))]
-    coverage = count_coverage(groups, timeline)
+    credit = audit_credit(directory, groups_by_key, timeline)
+    violations.update(credit.violations)
+    missed_rules += credit.missed_rules
+    lift_codes = Counter(attempt["http_code"] for attempt in read_documents(directory, "lift-attempts.jsonl"))
+    violations.update(["halt.lifted_by_lower_role"] * lift_codes[200])
+    coverage = count_coverage(groups, timeline) | count_outcome_details(groups, timeline)
+    coverage["credit"], coverage["lowerRoleLifts"] = credit.coverage, {"forbidden": lift_codes[403]}
     coverage["backgroundGroups"] = Counter(
         entry.reply.status for group in groups_by_key.values() if group.is_background for entry in group.operations
     )
@@ -118,7 +156,7 @@ def check_recording(directory: Path) -> Json:
     report = {
         "passed": not violations and bool(mutants) and not missed_rules and not unexercised,
         "violations": violations,
-        "plantedViolations": {"count": len(mutants), "missed": missed_rules},
+        "plantedViolations": {"count": len(mutants) + credit.mutant_count, "missed": missed_rules},
         "unexercised": unexercised,
         **coverage,
     }

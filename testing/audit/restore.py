@@ -141,6 +141,9 @@ def check_restored_group(group: GroupEvidence, times: RestoreTimes) -> Iterator[
     replies = [outcome.reply for outcome in group.list_outcomes()]
     if is_backed_up and len({(reply.status, reply.code) for reply in replies}) > 1:
         yield "restore.backed_up_outcome_changed"
+    for field_name in ("tag", "abort_amount"):
+        if is_backed_up and len({getattr(reply, field_name) for reply in replies} - {None}) > 1:
+            yield f"restore.backed_up_{field_name}_changed"
     ledger_fills = sorted(fill for event in group.list_executions() for fill in event.fills)
     for outcome in group.list_outcomes():
         reply = outcome.reply
@@ -156,6 +159,8 @@ def generate_restore_mutants(group: GroupEvidence, times: RestoreTimes) -> Itera
         ("restore.id_forgotten", Reply("NOT_FOUND")),
         ("restore.not_once_in_feed", feed_entry.reply),
         ("restore.backed_up_outcome_changed", Reply("ABORTED", "REASON_LOST")),
+        ("restore.backed_up_tag_changed", replace(feed_entry.reply, tag="other")),
+        ("restore.backed_up_abort_amount_changed", replace(feed_entry.reply, abort_amount="availableQuantity 1")),
         ("restore.outcome_differs_from_ledger", replace(feed_entry.reply, fills=[])),
     ):
         yield rule, replace(group, operations=[*group.operations, replace(feed_entry, reply=reply)])
@@ -165,7 +170,7 @@ def generate_restore_mutants(group: GroupEvidence, times: RestoreTimes) -> Itera
 
 
 def audit_restore(home: Path, directory: Path, rate: float, seed: int, disk: str) -> Json:
-    with start_local_cluster(home, directory / "cluster") as (deployment, _):
+    with start_local_cluster(home, directory / "cluster", "--venues", "4") as (deployment, _):
         times, control_rules = run_coroutine(record_restore, deployment, directory, rate, seed, disk)
     (directory / "ledger.jsonl").write_text(deployment.run_command("ledger", "export"))
     groups, _ = load_evidence(directory)

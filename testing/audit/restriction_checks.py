@@ -1,9 +1,9 @@
-"""Checks one group against the kill switches, limits, revocations and trade dates that controls.py recorded."""
+"""Checks one group against the kill switches, limits, revocations, trade dates and closures of controls.py."""
 
 from collections.abc import Iterator
 
 from evidence import GroupEvidence
-from records import CLOCK_MARGIN_S, FINAL_STATUSES, LIMITED_LEG_QUANTITY, UNSTARTED_CODES, Leg
+from records import CLOCK_MARGIN_S, CREDIT_ACCOUNTS, FINAL_STATUSES, LIMITED_LEG_QUANTITY, UNSTARTED_CODES, Leg
 
 CODE_BY_KIND = {
     "halt": "HALTED",
@@ -11,6 +11,7 @@ CODE_BY_KIND = {
     "revocation": "UNAUTHENTICATED",
     "close": "TRADE_DATE_CLOSED",
     "drop": "TRADE_DATE_DROPPED",
+    "closure": "VENUE_CLOSED",
 }
 KIND_BY_CODE = {code: kind for kind, code in CODE_BY_KIND.items()} | {"FORBIDDEN": "revocation"}
 
@@ -27,19 +28,21 @@ def check_enforcement(group: GroupEvidence) -> Iterator[str]:
         if kind == "limit" and not exceeds_quantity_limit(group.find_stored_legs()):
             continue
         # A leader logs the refusal of a retry as an abort, to settle the client's unanswered attempt.
-        exempt_codes = UNSTARTED_CODES if kind in ("halt", "limit") else ()
+        exempt_codes = UNSTARTED_CODES if kind in ("halt", "limit", "closure") else ()
         begun_times_s = [outcome.end_s for outcome in group.list_outcomes() if outcome.reply.code not in exempt_codes]
         begun_times_s += [event.time_s + CLOCK_MARGIN_S for event in group.events]
         if start_s < submitted_s and any(time_s < restriction.certain_end_s for time_s in begun_times_s):
             yield f"{kind}.group_started"
         late_kinds = {answer.kind for answer in answers if answer.start_s > start_s}
-        # The feed and the drop copy are read with a token that is never revoked.
-        if (kind == "drop" and late_kinds) or (kind == "revocation" and late_kinds - {"feed", "dropcopy"}):
+        # The feed, the streams and the drop copy are read with a token that is never revoked.
+        if (kind == "drop" and late_kinds) or (kind == "revocation" and late_kinds - {"feed", "stream", "dropcopy"}):
             yield f"{kind}.request_answered"
 
 
 def check_refusals(group: GroupEvidence) -> Iterator[str]:
     for operation in group.operations:
+        if operation.reply.code == "LIMIT_EXCEEDED" and operation.key.account in CREDIT_ACCOUNTS:
+            continue  # credit_checks.py needs all the groups of a limit to judge this refusal.
         if kind := KIND_BY_CODE.get(operation.reply.code or ""):
             is_possibly_active = any(
                 entry.kind == kind and entry.start_s < operation.end_s and operation.start_s < entry.end_s

@@ -1,6 +1,6 @@
 # The audited cluster. Only `cluster up` and `cluster init` read this file: the audit has its own load and faults.
 description: The cluster of the promise audit
-cluster: {venueCount: 4, laneCount: 2, shardCount: 6}
+cluster: {venueCount: 5, laneCount: 2, shardCount: 6}
 workload: {rate: 800}
 venues:
   throttle: {hotSessionCount: 16}

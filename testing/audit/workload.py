@@ -15,8 +15,10 @@ from java_client import JavaClient, JavaDriver
 from records import (
     ADMIN_TOKEN_NAME,
     BACKGROUND_ACCOUNT_COUNT,
+    CLOSABLE_VENUE,
     DEFAULT_START_TIMEOUT_MS,
     FINAL_STATUSES,
+    REFERENCE_TICKS,
     GroupKey,
     Leg,
     Operation,
@@ -27,15 +29,16 @@ Client = HttpClient | FixClient | JavaClient
 FeedClient = HttpClient | JavaClient
 PRINTABLE_ASCII = [chr(code) for code in range(32, 127)]
 MAX_OPEN_REQUESTS_PER_CLIENT = 400
+# A recorder that is further behind its schedule skips the overdue groups. A backlog would delay its reading of replies.
+MAX_SCHEDULE_LAG_S = 0.1
 MAX_RESUBMISSION_COUNT = 4
 MAX_FOLLOW_UP_DELAY_S = 30
 SHORT_START_TIMEOUT_MS = 100
 DRAIN_TIMEOUT_S = 180
 QUIESCENCE_DELAY_S = 3
 FEED_TIMEOUT_S = 120
-REFERENCE_TICKS = 10_000
-# controls.py restricts the accounts above these, and closes only later trade dates.
-UNRESTRICTED_ACCOUNT_COUNT = 2990 - BACKGROUND_ACCOUNT_COUNT
+# controls.py and credit.py restrict the accounts above these, and only other trade dates are closed.
+UNRESTRICTED_ACCOUNT_COUNT = 2900 - BACKGROUND_ACCOUNT_COUNT
 OPEN_TRADE_DATE = "2027-01-04"
 
 
@@ -71,7 +74,7 @@ class Workload:
         nodes, token, tls = deployment.api_processes, driver.token, deployment.tls
         self.legs_by_key: dict[GroupKey, list[Leg]] = {}
         self._token_name = token_name
-        self._venue_names = deployment.venue_names
+        self._venue_names = [name for name in deployment.venue_names if name != CLOSABLE_VENUE]
         self._writer = writer
         self._random = random.Random(seed)
         self._fix_clients = [FixClient(node, token, tls) for node in nodes]
@@ -94,16 +97,25 @@ class Workload:
         self.close()
 
     async def offer_load(
-        self, rate: float, stop: asyncio.Future[object], change_key: Callable[[GroupKey], GroupKey] = lambda key: key
+        self,
+        rate: float,
+        stop: asyncio.Future[object],
+        change_key: Callable[[GroupKey], GroupKey] = lambda key: key,
+        change_legs: Callable[[list[Leg]], list[Leg]] = lambda legs: legs,
     ) -> None:
         """Returns when `stop` has completed and every request has its reply."""
         async with asyncio.TaskGroup() as tasks:
             next_start_s = time.time()
             while not stop.done():
-                tasks.create_task(self._exercise_group(change_key(self._generate_key()), stop))
+                key = change_key(self._generate_key())
+                self.legs_by_key[key] = change_legs(generate_legs(self._random, self._venue_names))
+                tasks.create_task(self._exercise_group(key, stop))
                 next_start_s += self._random.expovariate(rate)
                 if next_start_s > time.time():
                     await asyncio.sleep(next_start_s - time.time())
+                while time.time() - next_start_s > MAX_SCHEDULE_LAG_S and not stop.done():
+                    next_start_s = time.time()
+                    await asyncio.sleep(0)
 
     async def request_all_groups(self, is_resubmission: bool) -> None:
         """Resubmits or reads each group of this workload once."""
@@ -131,8 +143,12 @@ class Workload:
         account = f"A{BACKGROUND_ACCOUNT_COUNT + int(UNRESTRICTED_ACCOUNT_COUNT ** self._random.random()) - 1:04d}"
         return GroupKey(account, f"{uuid.uuid4()}{suffix}", self._random.choice((None, None, OPEN_TRADE_DATE)))
 
+    def _generate_tag(self) -> str:
+        """Each submission has its own tag, or none, so an outcome's tag identifies the one that started the group."""
+        return "".join(self._random.choices(PRINTABLE_ASCII, k=self._random.choice((0, 8, 8, 8, 128))))
+
     async def _exercise_group(self, key: GroupKey, stop: asyncio.Future[object]) -> None:
-        legs = self.legs_by_key[key] = generate_legs(self._random, self._venue_names)
+        legs = self.legs_by_key[key]
         conflicting_legs = [*legs[:-1], legs[-1]._replace(quantity=legs[-1].quantity + 1)]
         created_s = time.time()
 
@@ -162,21 +178,22 @@ class Workload:
         self._open_request_counts[client] += 1
         start_s, timeout_ms = time.time(), DEFAULT_START_TIMEOUT_MS
         net_limit_ticks = compute_net_limit_ticks(key, self.legs_by_key[key])
+        tag = self._generate_tag() if legs else ""
         if legs is None:
             kind, reply = "final_status" if self._is_quiescent else "status", await client.get_status(key)
         elif isinstance(client, FixClient):
             kind = "resend" if created_s else "submit"
-            reply = await client.submit_group(key, legs, created_s, net_limit_ticks)
+            reply = await client.submit_group(key, legs, created_s, net_limit_ticks, tag)
         else:
             if self._random.random() < 0.1:
                 timeout_ms = SHORT_START_TIMEOUT_MS
-            kind, reply = "submit", await client.submit_group(key, legs, timeout_ms, net_limit_ticks)
+            kind, reply = "submit", await client.submit_group(key, legs, timeout_ms, net_limit_ticks, tag)
         self._open_request_counts[client] -= 1
         if reply.status != "NOT_SENT":
             operation = Operation(
                 key, kind, client.interface, client.node, start_s, time.time(), legs, reply, timeout_ms, created_s
             )
-            operation.net_limit_ticks, operation.token_name = net_limit_ticks, self._token_name
+            operation.net_limit_ticks, operation.token_name, operation.sent_tag = net_limit_ticks, self._token_name, tag
             self._writer.write(operation)
         return reply.status
 
