@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from evidence import GroupEvidence
-from records import CLOCK_MARGIN_S, CREDIT_ACCOUNTS, FINAL_STATUSES, LIMITED_LEG_QUANTITY, UNSTARTED_CODES, Leg
+from records import CLOCK_MARGIN_S, CREDIT_ACCOUNTS, FINAL_STATUSES, LIMITED_LEG_QUANTITY, UNSTARTED_CODES, Leg, Operation
 
 CODE_BY_KIND = {
     "halt": "HALTED",
@@ -18,6 +18,13 @@ KIND_BY_CODE = {code: kind for kind, code in CODE_BY_KIND.items()} | {"FORBIDDEN
 
 def exceeds_quantity_limit(legs: list[Leg] | None) -> bool:
     return any(leg.quantity > LIMITED_LEG_QUANTITY for leg in legs or [])
+
+
+def may_be_forbidden(operation: Operation, group: GroupEvidence) -> bool:
+    """FIX gets FORBIDDEN from a revocation until the Logout, and Java if the shard learns of it before the gateway."""
+    revocations = [entry for entry in group.restrictions if entry.kind == "revocation"]
+    is_concurrent = any(operation.start_s < entry.certain_start_s for entry in revocations)
+    return operation.interface == "fix" or (operation.interface == "java" and is_concurrent)
 
 
 def check_enforcement(group: GroupEvidence) -> Iterator[str]:
@@ -49,8 +56,7 @@ def check_refusals(group: GroupEvidence) -> Iterator[str]:
                 for entry in group.restrictions
             )
             is_within_limit = operation.sent_legs and not exceeds_quantity_limit(operation.sent_legs)
-            # Only FIX answers a revoked token with FORBIDDEN, between the revocation and the Logout.
-            has_wrong_code = operation.reply.code == "FORBIDDEN" and operation.interface != "fix"
+            has_wrong_code = operation.reply.code == "FORBIDDEN" and not may_be_forbidden(operation, group)
             if not is_possibly_active or has_wrong_code or (kind == "limit" and is_within_limit):
                 yield f"{kind}.spurious_refusal"
 

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+import sys
 import time
 from collections.abc import AsyncIterator
 from contextlib import closing, suppress
@@ -11,12 +12,13 @@ from pathlib import Path
 
 from deployment import Deployment, Process
 from http_client import CONNECTION_ERRORS, parse_page
-from java_client import MAX_LINE_BYTES, JavaDriver, parse_batch
+from java_client import JavaDriver, parse_batch
 from records import FeedPage, Operation, RecordWriter
 from workload import DRAIN_TIMEOUT_S, FEED_TIMEOUT_S
 
 # A stream has an event at least once a second.
 SILENCE_TIMEOUT_S = 2
+CHUNK_TIMEOUT_S = 10
 FALLBACK_DURATION_S = 2
 POLL_INTERVAL_S = 0.02
 # Empty batches come once a second. This many in a row end the recording of a drained cluster's stream.
@@ -26,19 +28,27 @@ FINAL_EMPTY_BATCH_COUNT = 8
 Delivery = tuple[str | None, float, FeedPage]
 
 
+async def read_event_texts(reader: asyncio.StreamReader) -> AsyncIterator[str]:
+    """Splits a chunked response body into events."""
+    pending = b""
+    while chunk_size := int(await asyncio.wait_for(reader.readuntil(b"\r\n"), SILENCE_TIMEOUT_S), 16):
+        chunk = await asyncio.wait_for(reader.readexactly(chunk_size + 2), CHUNK_TIMEOUT_S)
+        *events, pending = (pending + chunk[:-2]).split(b"\n\n")
+        for event in events:
+            yield event.decode()
+
+
 async def read_events(deployment: Deployment, process: Process, token: str, cursor: str) -> AsyncIterator[FeedPage]:
     """Returns at an error response, and raises one of CONNECTION_ERRORS if the gateway disconnects or is silent."""
     async with asyncio.timeout(SILENCE_TIMEOUT_S):
-        address = (process.host, process.http_port)
-        reader, writer = await asyncio.open_connection(*address, ssl=deployment.tls, limit=MAX_LINE_BYTES)
+        reader, writer = await asyncio.open_connection(process.host, process.http_port, ssl=deployment.tls)
     try:
         headers = [f"Host: {process.host}", f"Authorization: Bearer {token}"]
         headers += [f"Last-Event-ID: {cursor}"] if cursor else []
         writer.write("\r\n".join(["GET /v1/outcomes/stream HTTP/1.1", *headers, "", ""]).encode())
         if (await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), SILENCE_TIMEOUT_S)).split()[1] != b"200":
             return
-        while True:
-            text = (await asyncio.wait_for(reader.readuntil(b"\n\n"), SILENCE_TIMEOUT_S)).decode()
+        async for text in read_event_texts(reader):
             fields = dict(line.split(": ", 1) for line in text.strip("\n").split("\n"))
             if "event" not in fields:
                 page = parse_page(json.loads(fields["data"]))
@@ -98,6 +108,7 @@ async def record_streams(
     streams = {"http": follow_event_stream(deployment, trader_token), "java": follow_subscription(driver)}
     with closing(RecordWriter(directory / "history-streams.jsonl")) as writer:
         recording = asyncio.gather(*(record_stream(*entry, writer, all_drained) for entry in streams.items()))
+        recording.add_done_callback(lambda _: print(f"{time.time():.3f} streams ended: {recording}", file=sys.stderr))
         await asyncio.to_thread(stop.wait)
         await asyncio.to_thread(drained.wait, DRAIN_TIMEOUT_S)
         all_drained.set()
