@@ -102,7 +102,7 @@ class CreditOperator:
             for change_ticks in (-SHARED_LIMIT_CUT_TICKS, SHARED_LIMIT_RAISE_TICKS):
                 limit_ticks += change_ticks
                 await self._set_limit(SHARED_LIMIT_NAME, limit_ticks)
-            await asyncio.wait([stop], timeout=self._random.uniform(0, 6))
+                await asyncio.wait([stop], timeout=self._random.uniform(1, 5))
 
 
 async def record_credit(

@@ -21,8 +21,8 @@ SILENCE_TIMEOUT_S = 2
 CHUNK_TIMEOUT_S = 10
 FALLBACK_DURATION_S = 2
 POLL_INTERVAL_S = 0.02
-# Empty batches come once a second. This many in a row end the recording of a drained cluster's stream.
-FINAL_EMPTY_BATCH_COUNT = 8
+# This long without an outcome ends the recording of a drained cluster's stream. A later one counts as missing.
+FINAL_IDLE_S = 8
 
 # The gateway's name, if it is known, the time at which the stream was opened, and the batch.
 Delivery = tuple[str | None, float, FeedPage]
@@ -83,19 +83,22 @@ async def follow_subscription(driver: JavaDriver) -> AsyncIterator[Delivery]:
             if "error" in event:
                 raise RuntimeError(f"the Java subscription ended: {event['error']}")
             yield None, start_s, parse_batch(event)
+        # The listener of an idle cluster gets no batch.
+        yield None, start_s, FeedPage([], "", False)
         await asyncio.sleep(POLL_INTERVAL_S)
 
 
 async def record_stream(
     interface: str, deliveries: AsyncIterator[Delivery], writer: RecordWriter, drained: asyncio.Event
 ) -> None:
-    empty_batch_count = 0
+    active_s = time.time()
     async for node, start_s, page in deliveries:
         end_s = time.time()
         for key, reply in page.outcomes:
             writer.write(Operation(key, "stream", interface, node, start_s, end_s, None, reply))
-        empty_batch_count = empty_batch_count + 1 if drained.is_set() and not page.outcomes else 0
-        if empty_batch_count == FINAL_EMPTY_BATCH_COUNT:
+        if page.outcomes or not drained.is_set():
+            active_s = end_s
+        elif end_s - active_s > FINAL_IDLE_S:
             return
 
 
