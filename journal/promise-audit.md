@@ -418,3 +418,49 @@ during an outage. `contract` passed 222 assertions, `terms` 172 orders, and `res
 
 On one idle machine, `chaos --seed 2`, `crashes` and `coordinator-down` each ran once and passed, with 1,522,955, 750,060 and 6,744,663 groups.
 So did the two large [upgrades](upgrade-audit.md).
+
+## Release 0.5.0
+
+A model that wrote none of the product added rules for the new promises: gateways, streams, credit limits, roles and halt owners, tags,
+abort amounts, closed venues and spares. The [README](../testing/audit/README.md#promises) maps each to its rules. No run found a lost trade or a wrong outcome.
+
+Every run had seed 1 and shared 18 cores with builds and other test suites, so none says anything about speed. The recorder got 10 to 15% of a core
+at the worst, and never reached its 800 groups/s. This is every run that was started.
+
+| Commit | Audit | Run | Load average, start and end | Result |
+|---|---|---|---|---|
+| `24aa4980` | Unchanged | `local --part 1/5` | 83, 113 | Passed: 113,882 groups, of which 88,995 never started |
+| | | `contract`, `terms`, `restore` | 83 to 154 | Passed: 222 assertions, 172 orders, 30,477 groups |
+| | Extended | `local --part 5/5` | 107, 117 | No verdict: the recorder fell 60 s behind and timed out |
+| | | `local --part 5/5 --spare` | 117, 82 | Failed: the HTTP stream's reader had crashed, and 3 Java reads got `FORBIDDEN`. No other violation in 75,873 groups. |
+| `01c4cf0c` | | `local`, 30 faults | 75, 51 | The recorder timed out waiting for its Java stream to end. The complete recording passed `check`, with the `FORBIDDEN` rule below. |
+| `8ee47537` | | `contract`, `terms`, `restore` | 51 to 117 | Passed: 358 assertions, 172 orders, 14,389 groups |
+| | | `local --part 2/3 --spare`, a takeover and 11 faults | 117, 85 | Passed: 154,744 groups at 531/s, 111,807 committed, 102 credit limits filled to over 95% |
+
+| `local` at `01c4cf0c` | |
+|---|---|
+| Groups; committed; replies | 220,373 at 355/s; 123,707; 1,597,022 |
+| Longest lock with a quorum | 669 ms |
+| Outcomes in each stream; while both gateways were dead | 155,473; 4,458 in Java and 4,475 in HTTP |
+| Credit limits filled to over 95%; refusals; commits | 211; 50,591; 4,737, of which 801 while a node was down |
+| Groups resubmitted with another tag; aborts with an amount | 34,670; 23,697 |
+| Lifts by a lower role that got 403; closures of a venue | 83; 16 |
+| Planted violations | 84, all caught |
+
+`halt.lifted_by_lower_role` has no planted violation. It fired when a 200 was added to a recording. Lowering the recorded per-account limit by 0.05%
+gave 8 `credit.limit_exceeded`, so the load does reach the limits.
+
+### One rule was too strict
+
+A Java request that is open during `token revoke` can get `FORBIDDEN`, because the shard's leader now checks the token too and can learn of
+the revocation before the gateway. The request is rejected either way. The rule allows that only for a request that began before the command returned, and
+its planted violation for a later one is still caught. The Java page now says so.
+
+### Defects of the audit
+
+- A recorder that was behind its schedule started every overdue group. Their TLS handshakes slowed it further, until it read replies a minute late,
+  while another recorder process got its Java replies from the same cluster within seconds. That may also be the [unexplained stall](#unexplained-new-tls-connections-after-a-quorum-loss) above.
+  It now skips groups that are 100 ms overdue, and the report has the achieved rate.
+- The HTTP stream's reader ignored the chunked encoding. `stream.missing` flagged all 63,069 groups.
+- The streams ended after eight empty batches, but a Java listener gets none from an idle cluster. They now end after 8 s without an outcome.
+- The shared credit limit was raised as soon as a lowering returned, so no lowered value was ever certainly in force. Each now lasts 1 to 5 s. Runs before `8ee47537` had this gap.

@@ -3,7 +3,15 @@
 from collections.abc import Iterator
 
 from evidence import GroupEvidence
-from records import CLOCK_MARGIN_S, CREDIT_ACCOUNTS, FINAL_STATUSES, LIMITED_LEG_QUANTITY, UNSTARTED_CODES, Leg, Operation
+from records import (
+    CLOCK_MARGIN_S,
+    CREDIT_ACCOUNTS,
+    FINAL_STATUSES,
+    LIMITED_LEG_QUANTITY,
+    UNSTARTED_CODES,
+    Leg,
+    Operation,
+)
 
 CODE_BY_KIND = {
     "halt": "HALTED",
