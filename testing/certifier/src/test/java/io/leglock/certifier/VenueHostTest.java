@@ -19,6 +19,7 @@ import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.group.VenueOrder;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.message.commit.Execution;
+import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.message.session.ReplayPage;
@@ -41,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -119,16 +121,20 @@ class VenueHostTest {
   @Test
   void refusesAReserveThatWaitedBehindSlowBooks() {
     Leg leg = TestSymbol.NUMBERED.createLeg(Side.BUY, 1);
-    for (int count = 0; count < 10; count++) {
-      cluster.sendAsShard(
-          cluster.createReserve(ScriptedCluster.SHORT_TTL_MS, ScriptedCluster.BOTH_VENUES, leg));
-    }
-    Vote vote =
-        cluster.shard.awaitMessage(
-            Vote.class,
-            answer -> answer.inputDelayMs() >= 900 || answer.sequence() == 9,
-            "a delayed vote or the last one");
-    assertThat(vote.refusal().code()).isEqualTo(AbortCode.VENUE_REFUSED);
+    List<Reserve> reserves =
+        Stream.generate(
+                () ->
+                    cluster.createReserve(
+                        ScriptedCluster.SHORT_TTL_MS, ScriptedCluster.BOTH_VENUES, leg))
+            .limit(10)
+            .toList();
+    reserves.forEach(cluster::sendAsShard);
+
+    // The first RESERVE of each socket read has not waited, so it reaches the books.
+    assertThat(reserves)
+        .map(reserve -> cluster.shard.awaitMessage(Vote.class, reserve.sequence()).refusal().code())
+        .filteredOn(code -> code == AbortCode.VENUE_REFUSED)
+        .hasSizeGreaterThanOrEqualTo(6);
   }
 
   @Test
