@@ -339,6 +339,11 @@ public final class ClientActor implements Actor {
     }
 
     @Override
+    public boolean awaitsOnlyPages() {
+      return dispatcher.awaitsOnlyPages();
+    }
+
+    @Override
     public boolean awaitsReply(NodeLink link) {
       return dispatcher.awaitsReply(link);
     }

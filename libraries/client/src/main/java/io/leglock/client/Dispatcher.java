@@ -84,6 +84,11 @@ final class Dispatcher implements LoadShedder.Owner {
     return requests.getSize();
   }
 
+  boolean awaitsOnlyPages() {
+    return requests.getSize() > 0
+        && requests.listRequests(open -> !(open instanceof PageRequest)).isEmpty();
+  }
+
   boolean awaitsReply(NodeLink link) {
     return !requests.listRequests(open -> link.equals(open.getSentLink())).isEmpty();
   }

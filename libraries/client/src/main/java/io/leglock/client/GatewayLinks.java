@@ -26,6 +26,9 @@ final class GatewayLinks extends Links {
   interface Owner {
     boolean hasOpenRequests();
 
+    /** Returns whether a request is open, and each open one is a {@link PageRequest}. */
+    boolean awaitsOnlyPages();
+
     boolean awaitsReply(NodeLink link);
 
     /** {@code lost} is the previous link if that is still open, but may never answer. */
@@ -370,10 +373,15 @@ final class GatewayLinks extends Links {
       return helloNs;
     }
     // A large reply delays the Welcome behind it.
+    long silenceStartNs = Math.max(link.silentSinceNs, network.getLastPartialInputNs(link.address));
     long silenceEndNs =
-        Math.max(link.silentSinceNs, network.getLastPartialInputNs(link.address))
+        silenceStartNs
             + (isBusy ? MIN_SILENCE_NS << getSilenceDoublings(nowNs) : MAX_PROBE_DELAY_NS)
             + 2 * link.roundTripNs;
+    // After one TCP retransmission timeout, another gateway would send each page a second time.
+    if (nowNs >= silenceEndNs && owner.awaitsOnlyPages()) {
+      silenceEndNs = silenceStartNs + PageRequest.STALL_TIMEOUT_NS;
+    }
     if (nowNs < silenceEndNs) {
       return Math.min(helloNs, silenceEndNs);
     }

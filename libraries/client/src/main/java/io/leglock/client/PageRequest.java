@@ -10,7 +10,7 @@ import java.util.function.LongFunction;
  */
 class PageRequest extends ClusterRequest {
   /** On a saturated link, TCP can stall one connection this long while the others transfer. */
-  private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+  static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
   private long sentNs;
 

@@ -159,6 +159,19 @@ class GatewaySelectionTest {
   }
 
   @Test
+  void aClientThatOnlyReadsPagesWaitsForATcpRetransmission() {
+    Client client = fixture.addConnectedClients(1).get(0);
+    List<Integer> first = client.listGateways();
+    client.getGateway().pauseFor(60_000);
+    client.readFeedPage();
+    fixture.advanceTime(2_500);
+    assertThat(client.listGateways()).isEqualTo(first);
+
+    fixture.advanceTime(1_000);
+    assertThat(client.listGateways()).isNotEqualTo(first);
+  }
+
+  @Test
   void aClientLeavesAGatewayThatLosesItsLeaseOrShutsDown() {
     Client client = fixture.addConnectedClients(1).get(0);
     int first = client.listGateways().get(0);

@@ -14,6 +14,7 @@ import io.leglock.protocol.actor.WireDelivery;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.feed.FeedFilter;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Catalog;
@@ -25,6 +26,7 @@ import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
+import io.leglock.protocol.message.client.FeedQuery;
 import io.leglock.protocol.message.client.ForwardedRequest;
 import io.leglock.protocol.message.client.Hello;
 import io.leglock.protocol.message.client.Submit;
@@ -311,6 +313,12 @@ final class TierFixture {
 
     void readStatus(Group group, int node) {
       client.queryStatus(group.id(), node, (result, unused) -> results.add(result), getClockNs());
+      schedulePoll(nowNs);
+    }
+
+    void readFeedPage() {
+      var unused =
+          client.sendFeedQuery(0, id -> new FeedQuery(id, 0, 0, FeedFilter.ALL), getClockNs());
       schedulePoll(nowNs);
     }
 
