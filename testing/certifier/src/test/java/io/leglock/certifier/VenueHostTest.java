@@ -50,7 +50,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What the SDK's host adds to a venue's books, on a real process with a scripted shard. */
 class VenueHostTest {
-  /** Books that need their instruments, and take a second to refuse each order. */
+  /** Books that need their instruments, and take 150 ms to refuse each order. */
   static final class SlowVenue implements Venue {
     public static void main(String[] arguments) {
       VenueHost.runVenue(Path.of(arguments[0]), arguments[1], setup -> new SlowVenue());
@@ -65,7 +65,7 @@ class VenueHostTest {
     public LockResult lock(VenueOrder order, long nowNs) {
       LockResult refusal = new Refusal(AbortReason.of(AbortCode.NO_LIQUIDITY));
       return new CompletableFuture<LockResult>()
-          .completeOnTimeout(refusal, 1, TimeUnit.SECONDS)
+          .completeOnTimeout(refusal, 150, TimeUnit.MILLISECONDS)
           .join();
     }
 
@@ -130,11 +130,12 @@ class VenueHostTest {
             .toList();
     reserves.forEach(cluster::sendAsShard);
 
-    // The first RESERVE of each socket read has not waited, so it reaches the books.
+    // The first RESERVE of each socket read has not waited, so it reaches the books. All ten
+    // would take less than a config lease, whose expiry has the same abort code.
     assertThat(reserves)
         .map(reserve -> cluster.shard.awaitMessage(Vote.class, reserve.sequence()).refusal().code())
         .filteredOn(code -> code == AbortCode.VENUE_REFUSED)
-        .hasSizeGreaterThanOrEqualTo(6);
+        .hasSizeGreaterThanOrEqualTo(5);
   }
 
   @Test
