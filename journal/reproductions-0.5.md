@@ -35,3 +35,8 @@ Six of the ten adapted scripts were also run on 0.3.0, and each showed its bug t
 
 After credit limits, roles and tags were added, the 92 shortest of the passing scripts ran again, five at a time. 90 passed. Two had no lock open at
 their fault, and passed with two jobs. The only stack trace was that of a venue with broken books, which its script expects.
+
+## Third run
+
+All 142 ran on 83bbf006, five at a time, at load averages of 50 to 130. 132 passed, and the same nine did not.
+The other was a third new bug, which the first run had missed: [`feed` failed on a slow link](bugs/feed-changes-gateway-on-slow-link.md). Its script passes after the fix.
