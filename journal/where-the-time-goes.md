@@ -348,3 +348,119 @@ These are all the runs on another such machine, besides [`unattended`](unattende
 | `peak-faults --rate 300000` | 15 | 62.8; 81 / 908 | **0.95;** 0.65 | `OVERLOADED`, for `SHARD_CONGESTED`; 188,000 commits a second |
 | The same with 6 shards on 6 lanes | 15 | 62.1; 81 / 732 | 0.77; **0.86** | Expired leases, and `OVERLOADED` for `VENUE_CONGESTED` |
 | `overload` | 6 | 28.9; 86 / 742 | **0.94;** 0.73 | `OVERLOADED`; 174,000 commits a second |
+
+## Release 0.5.0
+
+### `full-size` at a82a9e14
+
+32 AMD EPYC cores that ran nothing else, with default settings, for the scenario's own 60 s. These are all eight runs, in order down each column. **Every audit passed,** and steal was at most 0.07 cores.
+A cell is percent committed; p50 / p99 in ms. The skeleton's cell is the mean of its six clients.
+
+| | First round | Second | Third |
+|---|---|---|---|
+| Skeleton | 99.8; 45 / 78 | 99.9; 41 / 67 | 99.9; 43 / 68 |
+| **`full-size`** | **98.7; 58 / 153** | **98.5; 55 / 156** | **97.7; 57 / 150** |
+| The same outside the faults | 99.2; 57 / 103 | 99.4; 54 / 90 | 98.7; 56 / 102 |
+| `full-size-limited` | 96.4; 61 / 187 | 95.2; 63 / 203 | |
+| The same outside the faults | 98.0; 60 / 126 | 96.2; 62 / 141 | |
+
+The earlier 76 to 88% came from runs of 30 s with 0.4 to 1 core of steal, so the difference is not a measured gain of the code.
+
+| Stage, mean / p99 in ms | Limit | First round | Second | Third |
+|---|---|---|---|---|
+| Late sending | 0 | 0.7 / 5 | 0.7 / 4 | 0.7 / 5 |
+| Client to gateway and back | 0 | 3.1 / 12 | 2.9 / 10 | 3.1 / 12 |
+| Gateway to leader and back | 0 | 4.4 / 34 | 4.0 / 34 | 4.4 / 33 |
+| Admission queue | 0 | 2.1 / 12 | 2.3 / 7 | 1.5 / 9 |
+| Three log entries (means) | 1.5 | 12.8 | 11.7 | 12.7 |
+| Venues: network and batching | 0 | 7.4 | 6.4 | 7.2 |
+| Venues: injected delay | 24.1 | 24.4 | 24.0 | 24.1 |
+| Venues: engines; syncs | 0; 1 | 2.3; 3.5 | 2.2; 3.2 | 2.2; 3.3 |
+| The archive's sync | 0 | 3.3 / 10 | 3.0 / 8 | 3.2 / 9 |
+| **Sum; the clients' mean** | **26.7** | **64.0; 63.3** | **60.4; 59.9** | **62.5; 62.1** |
+
+| Cores in the second round, the median | Computing | System calls | Waiting for a core | Threads waiting for the disk | Busiest thread: running; waiting for a core |
+|---|---|---|---|---|---|
+| Coordinators | 5.2 | 2.4 | 3.2 | 3.8 | **0.92; 0.04** |
+| Gateways | 2.8 | 1.9 | 1.1 | 0 | 0.54; 0.05 |
+| Hot venue | 0.9 | 0.2 | 0.4 | 0.5 | 0.58; 0.06 |
+| 39 quiet venues | 2.7 | 1.5 | 3.1 | 5.0 | 0.11; 0.08 |
+| Load generator | 2.9 | 1.7 | 0.6 | 0.1 | 0.59; 0.05 |
+| The machine | 14.4 | 5.2, and 2.4 in interrupts | | 2.2 idle, and 6.3 otherwise | 0.02 stolen |
+
+| Lowest second's percent committed | Seconds 0 to 14 | 15 to 29, after the leader's crash | 30 to 44, after the gateway's | 45 to 59, after the pause |
+|---|---|---|---|---|
+| First round | 99 | 93 | 89 | 97 |
+| Second | 99 | 90 | 77 | 96 |
+| Third | 96 | 89 | 80 | 96 |
+
+**The mean is 2.3 times the limit, and the target of 99% is missed.** `OVERLOADED` is 59 to 75% of the losses, nearly all for `SHARD_CONGESTED`, and expired leases are 20 to 34%.
+The worst seconds are the ten after the gateway's crash. The log entries are the largest part of the mean above the limit. Apart from the injected delay, the stage between gateway and leader has the longest tail.
+
+**Credit limits cost about 2.5 points.** All coordinators' CPU for a committed group rose by only 1.4%, from 51.2 to 51.9 µs to 52.2 and 52.4. But the busiest lane computed for 0.82 cores against 0.76,
+which is 11% more for each committed group, or 7% with its system calls. The target of 5% is missed there.
+
+### Other scenarios of 0.5.0
+
+These are all the runs, on three more such machines and without the skeleton. Each has its scenario's own rate unless stated. Seconds are the warm-up and the scored time.
+**Every audit passed except two of `restart-all`.** There was no time for `unattended`, `flooding-account`, or `peak-faults` at its own rate.
+
+| 8ee47537 | Seconds | Committed, %; p50 / p99, ms | Cores of steal | Main loss |
+|---|---|---|---|---|
+| `peak` | 30 + 15 | 99.94; 44 / 70 | 0 | Expired leases |
+| `peak --rate 2000` | 15 + 8 | 99.99; 34 / 56 | 0 | |
+| `peak-faults --rate 300000` | 15 + 15 | 61.6; 86 / 848 | 0.1 | `OVERLOADED` |
+| `overload` | 10 + 6 | 30.5; 78 / 556 | 0 | `OVERLOADED` |
+| `hot-venue` | 15 + 8 | 96.3; 50 / 74 | 0 | Locked liquidity |
+| `ordered-sessions` | 15 + 8 | 24.2; 195 / 1,080 | **13.9** | `OVERLOADED` |
+| `deadline-race` | 15 + 20 | 11.8; 221 / 959 | **15.1** | `OVERLOADED` |
+| `retry-storm` | 15 + 15 | 2.4; 466 / 1,494 | **15.9** | `OVERLOADED` |
+| `common-timer` | 15 + 8 | 99.3; 294 / 708 | 2.3 | Expired leases |
+| `pausing-leader` | 15 + 8 | 98.0; 50 / 144 | 1.3 | Expired leases |
+| *`chaos` on 16 cores, beside the next seven on the other 16* | 10 + 300 | 76.4; 62 / 626 | 5.4 | `VENUE_UNAVAILABLE` |
+| `leader-cut-from-all-venues` | 15 + 20 | 97.6; 71 / 171 | 8.0 | Expired leases |
+| `leader-cut-from-gateways` | 15 + 20 | 96.6; 78 / 262 | 9.1 | Expired leases |
+| `leader-cut-from-venue` | 15 + 20 | 99.1; 57 / 92 | 5.2 | `VENUE_UNAVAILABLE` |
+| `leader-slow-network` | 15 + 20 | 99.4; 53 / 93 | 3.2 | `OVERLOADED` |
+| `distant-venue` | 15 + 20 | 98.0; 66 / 133 | 7.3 | Expired leases |
+| `distant-venue-faults` | 15 + 20 | 94.5; 58 / 152 | 5.3 | Expired leases |
+| `distant-venue-long-ttl` | 15 + 20 | 99.96; 46 / 126 | 2.1 | |
+
+| 14e32b7a, alone | Seconds | Committed, %; p50 / p99, ms | Cores of steal | Main loss |
+|---|---|---|---|---|
+| `deadline-race` | 10 + 14 | 98.9; 46 / 128 | 0 | Expired leases |
+| `retry-storm` | 10 + 12 | 80.7; 53 / 477 | 0.5 | `OVERLOADED` |
+| `ordered-sessions` | 10 + 6 | 98.5; 48 / 105 | 0 | Expired leases |
+| `coordinator-down` | 10 + 16 | 39.3; 49 / 773 | 0.1 | `NO_QUORUM` |
+| `overload-bursts` | 10 + 7 | 61.9; 53 / 1,009 | 0.1 | `OVERLOADED` |
+| `dead-venue` | 10 + 9 | 97.8; 47 / 73 | 0 | `VENUE_UNAVAILABLE` |
+| `slow-venue` | 10 + 9 | 98.6; 45 / 71 | 0 | `VENUE_UNAVAILABLE` |
+| `throttled-venue` | 10 + 9 | 98.7; 44 / 69 | 0 | `OVERLOADED` |
+| `wide` | 10 + 6 | 99.5; 56 / 89 | 0.1 | Expired leases |
+| `doomed-groups`, a third of them doomed | 10 + 6 | 66.4; 54 / 89 | 0 | `RATE_LIMITED` |
+| `restart-all` | 15 + 40 | 76.8; 46 / 922 | 0 | |
+
+`leglock benchmark` ran once: [its figures](../docs/interface-benchmark.md#results). Its `submit` took 23.6 s, against 16.2 to 19.4 at 474df9a6, which is not explained.
+The next runs were **three at a time on the same cores and disk,** so they test the promises and not the speed. Steal was at most 0.8 cores.
+
+| 14e32b7a, three at a time | Seconds | Committed, %; p50 / p99, ms |
+|---|---|---|
+| `crashes` | 15 + 40 | 47.2; 77 / 1,068 |
+| `old-disk` | 15 + 40 | 90.4; 56 / 98 |
+| `empty-disk` | 15 + 40 | 91.5; 49 / 79 |
+| `old-disk-lagging-replica` | 15 + 40 | 69.6; 50 / 726 |
+| `restart-with-dead-venue` | 15 + 40 | 83.5; 58 / 767 |
+| `restart-with-dead-node` | 15 + 60 | 62.2; 68 / 1,030 |
+| `throttled-peer` | 20 + 60 | 52.9; 51 / 119 |
+| `slow-ledgers` | 4 + 8 | 35.9; 359 / 9,404 |
+| `slow-hosts` | 15 + 20 | 86.9; 90 / 318 |
+| `flooding-accounts`, with the floods | 15 + 20 | 10.7; 55 / 1,239 |
+| `demo` | 5 + 22 | 84.0; 41 / 839 |
+| `unattended-small` | 5 + 80 | 75.5; 54 / 217 |
+| **`restart-all`: 8 `LATE_LOCK`** | 15 + 40 | 62.7; 64 / 835 |
+| **`restart-all` again: 266 `LATE_LOCK`** | 15 + 40 | 25.5; 95 / 1,090 |
+| `old-disk` and `small`, beside that run | 15 + 35 | Only the audits were read |
+
+**`restart-all` breaks P3 when its 43 JVMs restart beside two other clusters,** in both such runs, and passed alone. No other promise broke. In the second, 27 cores were busy, and the three locks that the report shows
+ended after 16.0 to 16.2 s against a limit of 13.4 s. In the two that were read, the hot venue's lock was in doubt again after 11.2 s, and both venues executed about 5 s later.
+This resembles [the late locks of a venue with a fraction of a core](../docs/scaling.md#power-loss-and-destroyed-machines), but the cause was not traced.
